@@ -100,6 +100,12 @@ class _ReplayingLinks(AggregatorLinks):
         if replies:
             self._create_selector = replies.create_selector
             self._parts = replies.split_reply(identity.member)
+        self.is_paused = False
+
+    def handle_open(self, link: Link) -> None:
+        if self.is_paused:  # A stopped process would not have dialed.
+            link.close()
+        super().handle_open(link)
 
     def handle_message(self, link: Link, kind: int, payload: bytes) -> None:
         if kind == FanoutKind.BATCH:
@@ -145,11 +151,12 @@ class _Boot:
 
     def pause_links(self) -> None:
         """Read nothing for PAUSE_S."""
-        links = [link for link in self.network.links if link.is_open]
+        links, self._links.is_paused = [link for link in self.network.links if link.is_open], True
         for link in links:
             link.transport.pause_reading()
 
         def resume_links() -> None:
+            self._links.is_paused = False
             for link in links:
                 if link.is_open:
                     link.transport.resume_reading()

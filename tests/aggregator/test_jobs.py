@@ -1,13 +1,15 @@
 """Processes that are only roots or only leaves."""
 
+import time
 from unittest import mock
 
 import pytest
 
 from fedanswer.enclave.aggregator import routes
 from fedanswer.enclave.aggregator.jobs import assign_jobs
+from fedanswer.enclave.aggregator.leaf import JOIN_PAUSE_S
 from fedanswer.enclave.aggregator.peer_messages import PeerKind
-from tests.aggregator.harness import Harness, create_query, list_outcomes
+from tests.aggregator.harness import Harness, Node, create_query, list_outcomes
 from tests.aggregator.test_leaves import FAILOVER_TICKS, list_served_silos
 
 SILOS = range(24)
@@ -62,6 +64,24 @@ async def test_root_serves_only_the_silo_that_no_leaf_reaches(harness):
     harness.send_replies(batch, *SILOS)
     assert list_served_silos(harness, batch, harness.nodes[0]) == [5]
     assert set(list_outcomes(batch)) == {"CONTRIBUTED"}
+
+
+async def test_new_leaf_is_used_once_silos_have_stopped_connecting_to_it(harness, monkeypatch):
+    now_s = time.monotonic()
+    monkeypatch.setattr(time, "monotonic", lambda: now_s)
+    monkeypatch.setattr(routes, "MIN_SILOS_PER_LEAF", 1)
+    harness.nodes.append(node := Node(harness.chain, 6, "code"))
+    harness.connect_nodes(harness.nodes[0], node)
+    for name in harness.chain.current.member_names[:-1]:
+        node.silo_links.append(harness.open_link(name, node=node))
+        now_s += JOIN_PAUSE_S / 2
+        harness.run_ticks(2)
+        harness.send_batch()
+    assert not any(link.list_batches() for link in node.silo_links)
+    now_s += JOIN_PAUSE_S
+    harness.run_ticks(2)
+    harness.send_batch()
+    assert any(link.list_batches() for link in node.silo_links)
 
 
 async def test_leaf_that_pauses_after_it_withdrew_is_replaced(harness):

@@ -39,6 +39,8 @@ MAX_QUEUED_QUERIES, MAX_OPEN_BATCHES = 4096, 2048
 # silos is always slow, and challenges would add to its load.
 SILO_SILENCE_S, SILO_SILENCE_TICKS = 0.3, 8
 VOTE_LIFETIME_S = 2.0
+# A new leaf is busy with handshakes, so it reports that it is slow until they end or pause.
+JOIN_PAUSE_S, MAX_JOIN_S = 1.0, 20.0
 TIMER_RESOLUTION_S = 0.001
 _REPLY = FanoutKind.REPLY.value
 
@@ -60,6 +62,7 @@ class Leaf:
         self._silent_silos = 0  # A bitmap.
         self._votes: dict[PeerLink, tuple[float, float]] = {}  # Cast at, and slow until.
         self._slow_until_s = -math.inf
+        self._started_at_s, self._joined_at_s = time.monotonic(), math.inf
         self._newest_batches: dict[PeerLink, RootBatch] = {}  # That have `urgent_batches`.
         self._queue: list[Request] = []
         self._queued_query_count = 0
@@ -296,6 +299,10 @@ class Leaf:
         return sum(1 << silo for silo, session in sessions if self._may_reach(link, session))
 
     def _handle_silo_change(self, member: str) -> None:
+        if (now_s := time.monotonic()) < self._joined_at_s:
+            is_complete = len(self._sessions.connected) >= self._roster.count
+            end_s = min(now_s + JOIN_PAUSE_S, self._started_at_s + MAX_JOIN_S)
+            self._joined_at_s = -math.inf if is_complete else end_s
         if (silo := self._roster.policy.member_indexes.get(member)) is not None:
             session, bit = self._sessions.connected.get(member), 1 << silo
             for link, silos in self._silos.items():
@@ -322,7 +329,7 @@ class Leaf:
         """Send each changed status to `links`, or else to all roots."""
         version, size = self._roster.policy.version, self._roster.bitmap_size
         silent = self._silent_silos.to_bytes(size, "little")
-        is_slow = time.monotonic() < self._slow_until_s
+        is_slow = time.monotonic() < max(self._slow_until_s, self._joined_at_s)
         for link in links or self._silos:
             silos = (0 if self._is_withdrawn else self._silos[link]).to_bytes(size, "little")
             status = LeafStatus(version, silos, silent, self._is_withdrawn, is_slow)

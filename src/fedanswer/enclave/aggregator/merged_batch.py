@@ -89,6 +89,7 @@ class MergedBatch:
         tick_s = get_tick_s(roster.count)
         self.report_at_s = now_s + max(SILENCE_S, SILENCE_TICKS * tick_s)
         self.timer_at_s = self._max_report_at_s = math.inf
+        self._ending_at_s = min(request.deadline_s for request in requests) - DEADLINE_MARGIN_S
         self._interval_s = max(REPORT_DELAY_S, tick_s / 2)
         self._roster, query_count, silos = roster, 0, 0
         for request in requests:
@@ -126,6 +127,7 @@ class MergedBatch:
         self.silent.discard(event.session)
         if self.is_reported:
             interval_s = self._interval_s if event.silo in self.awaited else MAX_DELAY_S
+            interval_s = REPORT_DELAY_S if now_s > self._ending_at_s else interval_s
             self.report_at_s = min(self.report_at_s, (now_s // interval_s + 1) * interval_s)
         else:
             self._max_report_at_s = min(self._max_report_at_s, now_s + MAX_DELAY_S)

@@ -83,7 +83,7 @@ class LeafStatus(msgspec.Struct, frozen=True, array_like=True):
     silos: bytes
     silent_silos: bytes  # A bitmap of those that owe a response, and have long sent none.
     is_withdrawn: bool  # The process is only a root, or it is stopping.
-    is_slow: bool  # By the votes of at least half of the roots.
+    is_slow: bool  # By the votes of at least half of the roots, or because it is starting.
 
 
 class LeafReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
