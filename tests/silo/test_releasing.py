@@ -135,6 +135,11 @@ async def harness(tmp_path, monkeypatch):
         await harness.releaser.close()
 
 
+@pytest.fixture
+def is_behind(monkeypatch):
+    monkeypatch.setattr(releasing, "BACKLOG_INTERVAL_S", math.inf)
+
+
 def assert_is_blank(reply, outcome):
     assert set(reply["outcomes"].tolist()) == {outcome}
     assert not reply["texts"].any()
@@ -315,12 +320,16 @@ async def test_repeats_of_a_call_are_logged_and_waived_three_times(harness):
     assert harness.releaser.quota.get_lookup_usage(NOW_S) == {ALICE: 2}
 
 
-@pytest.mark.parametrize("order", ["sequential", "reversed", "one batch"])
+@pytest.mark.usefixtures("is_behind")
+@pytest.mark.parametrize("order", ["sequential", "reversed", "one batch", "backlog"])
 async def test_repeat_is_not_refused_for_its_own_charge(harness, order):
     harness.set_limit(3, commits_top_ups=True)
     batch = create_batch(HIT)
     if order == "sequential":
         replies = [await harness.submit_batch(batch) for _ in range(2)]
+    elif order == "backlog":
+        harness.releaser._inline_budget.admit_work = lambda *_: True
+        replies = await asyncio.gather(*(harness.submit_batch(batch) for _ in range(3)))
     elif order == "reversed":
         search = BlockedMethod(harness.collection, "run_search")
         first = harness.submit_batch(batch)
@@ -383,11 +392,6 @@ async def test_full_disk_releases_nothing_and_needs_no_restart(harness):
     assert harness.get_usage() == {}
     assert (await harness.ask(HIT))["kinds"].all()
     assert len(harness.read_releases()) == 1
-
-
-@pytest.fixture
-def is_behind(monkeypatch):
-    monkeypatch.setattr(releasing, "BACKLOG_INTERVAL_S", math.inf)
 
 
 async def test_cheap_batch_is_logged_and_answered_at_once_by_an_idle_silo(harness):

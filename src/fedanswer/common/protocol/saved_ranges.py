@@ -1,12 +1,16 @@
 """Which batches of answers were saved. Silos keep this, so that it outlives the stores' disks."""
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
 
 from fedanswer.common.replication.streams import Extent, Tag
+
+_get_start, _get_end = attrgetter("extent.start"), attrgetter("extent.end")
 
 
 class SavedRange(NamedTuple):
@@ -29,7 +33,7 @@ class KnownRanges(msgspec.Struct, frozen=True, array_like=True):
 
 
 class RangeSet:
-    """Ranges of which none contains another."""
+    """Ranges of which none contains another, so their starts and their ends ascend together."""
 
     def __init__(self, ranges: Iterable[SavedRange] = ()) -> None:
         self._ranges = defaultdict[bytes, list[SavedRange]](list)  # By stream.
@@ -42,12 +46,10 @@ class RangeSet:
         """Return those of `ranges` that were new."""
         added = []
         for new in ranges:
-            known = self._ranges[new.extent.stream]
-            if not any(_contains_range(each, new) for each in known):
-                known[:] = [*(each for each in known if not _contains_range(new, each)), new]
+            known, extent = self._ranges[new.extent.stream], new.extent
+            index = bisect_right(known, extent.start, key=_get_start)
+            if not index or known[index - 1].extent.end < extent.end:
+                start = bisect_left(known, extent.start, key=_get_start)
+                known[start : bisect_right(known, extent.end, key=_get_end)] = [new]
                 added.append(new)
         return added
-
-
-def _contains_range(outer: SavedRange, inner: SavedRange) -> bool:
-    return outer.extent.start <= inner.extent.start and inner.extent.end <= outer.extent.end

@@ -45,7 +45,8 @@ from fedanswer.member.text.terms import hash_word
 # The work limit of each subject, in units of about a nanosecond. It grows with the silo.
 BASE_WORK_LIMIT, WORK_LIMIT_PER_PASSAGE = 6_000_000, 2
 
-MAX_SPARE_BUFFER_BYTES = 2**21
+# A backlog must not cost page faults.
+MAX_SPARE_BUFFERS, MAX_SPARE_BUFFER_BYTES = 12, 2**21
 
 _BYTE = np.dtype(np.uint8)
 _OFFSET = struct.Struct("i")
@@ -63,18 +64,18 @@ _MAX_DEADLINE = 1e12
 class _Buffer(NamedTuple):
     """Three views of the same memory."""
 
-    content: bytearray
+    content: memoryview
     words: memoryview
     array: Array
 
 
 def _create_buffer(size: int) -> _Buffer:
-    content = bytearray(size)
-    return _Buffer(content, memoryview(content).cast("q"), np.frombuffer(content, _BYTE))
+    array = np.empty(size, _BYTE)
+    return _Buffer(array.data, array.data.cast("q"), array)
 
 
 _EMPTY_BUFFER = _create_buffer(8)
-_spare_buffers = deque[_Buffer](maxlen=1)
+_spare_buffers = deque[_Buffer](maxlen=MAX_SPARE_BUFFERS)
 
 
 class Search:
@@ -97,7 +98,7 @@ class Search:
         if not result or result[0] == MALFORMED:
             raise ProtocolError("malformed_plan", f"The plans, with top_k={top_k}, are not valid")
         if result[0] > len(buffer.content):
-            buffer = _create_buffer(result[0] + (result[0] // 32 * 8))  # Later batches differ.
+            buffer = _create_buffer(result[0] + result[0] // 16 * 8)  # Later batches differ.
             result = unpack_plans(buffer.array, encoded_plans, top_k)
         self._size, self.query_count, self.column_count, self.flags = result
         self._content, self._header, self.batch = self._buffer = buffer
@@ -164,15 +165,15 @@ class Search:
             self._fields[name] = np.ndarray(shape, FIELD_DTYPES[name], self._content, offset)
         return self._fields[name]
 
-    def copy_findings(self) -> bytearray:
+    def copy_findings(self) -> bytes:
         """Return the findings of the active queries, in the format of `decode_findings`."""
         start, words = self._header[_FINDINGS], self._header
-        return self._content[start : start + words[words[_FINDINGS_SIZE] >> 3]]
+        return self._content[start : start + words[words[_FINDINGS_SIZE] >> 3]].tobytes()
 
-    def copy_bytes(self, name: str) -> bytearray:
+    def copy_bytes(self, name: str) -> bytes:
         """Return a copy of the first element for each query of a field."""
         start = self._header[HEADER_INDEXES[name]]
-        return self._content[start : start + _ITEM_SIZES[name] * self.query_count]
+        return self._content[start : start + _ITEM_SIZES[name] * self.query_count].tobytes()
 
     def clear_queries(self, outcomes: dict[int, Outcome]) -> None:
         """Erase all that the reply and the findings say about the queries with these indexes."""

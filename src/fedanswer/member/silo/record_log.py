@@ -9,6 +9,7 @@ import errno
 import fcntl
 import mmap
 import os
+import random
 import struct
 import threading
 import time
@@ -28,6 +29,7 @@ EXTENSION_BYTES = 256 * 1024
 MAX_FILE_BYTES = 64 * 2**20
 MAX_TIME_S = 2**37  # In the year 6325.
 NO_DESCRIPTOR = -1
+_ZEROS = memoryview(bytes(BLOCK_BYTES))
 
 LocatedRecord = tuple[int, bytes]  # The offset of a record in its file, and its payload.
 
@@ -114,6 +116,11 @@ def _read_payload(content: bytes | mmap.mmap, offset: int) -> bytes:
     return payload if len(payload) == size and zlib.crc32(payload) == checksum else b""
 
 
+def _allocate_buffer(size: int) -> memoryview:
+    """Return zeros that are page-aligned, as direct I/O requires."""
+    return memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE))
+
+
 class RecordLog:
     """The writer of a log. Thread-safe; concurrent appends share one write."""
 
@@ -126,10 +133,10 @@ class RecordLog:
         self._replication_error: OSError | None = None
         self._lock = threading.Lock()
         self._pending: deque[tuple[Iterable[bytes], list[OSError | None]]] = deque()
-        self._buffer = mmap.mmap(-1, EXTENSION_BYTES)  # Page-aligned, as direct I/O requires.
+        self._buffer = _allocate_buffer(EXTENSION_BYTES)
         self._descriptor = NO_DESCRIPTOR
-        self._tail = b""  # The records' last, partial block, which the next write repeats.
-        self._tail_offset = self._file_size = 0
+        # `_buffer` starts with the records' last, partial block, which the next write repeats.
+        self._tail_size = self._tail_offset = self._file_size = 0
         self.file_name = ""
         self._is_closed = False
 
@@ -182,24 +189,26 @@ class RecordLog:
         return records
 
     def _write_records(self, payloads: list[bytes]) -> list[LocatedRecord]:
-        content, records = bytearray(self._tail), []
+        offset, end, buffer, records = self._tail_offset, self._tail_size, self._buffer, []
+        size = end + HEADER.size * len(payloads) + sum(map(len, payloads))
+        size += -size % BLOCK_BYTES
+        if offset + size > self._file_size or size > EXTENSION_BYTES:
+            # All silos log the same queries, and those that share a disk must not extend at once.
+            block_count = EXTENSION_BYTES // BLOCK_BYTES
+            size += BLOCK_BYTES * random.randint(block_count // 2, 3 * block_count // 2)
+            buffer = _allocate_buffer(size)
+            buffer[:end] = self._buffer[:end]
         for payload in payloads:
-            records.append((self._tail_offset + len(content), payload))
-            content += encode_record(payload)
-        size = len(content) + -len(content) % BLOCK_BYTES
-        if self._tail_offset + size <= self._file_size and size <= EXTENSION_BYTES:
-            buffer = self._buffer
-            buffer[:size] = content.ljust(size, b"\0")
-        else:
-            size += EXTENSION_BYTES
-            buffer = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-            buffer.write(content)
-        if os.pwrite(self._descriptor, memoryview(buffer)[:size], self._tail_offset) < size:
+            records.append((offset + end, payload))
+            content = encode_record(payload)
+            buffer[end : (end := end + len(content))] = content
+        buffer[end : end + -end % BLOCK_BYTES] = _ZEROS[: -end % BLOCK_BYTES]
+        if os.pwrite(self._descriptor, buffer[:size], offset) < size:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-        self._file_size = max(self._file_size, self._tail_offset + size)
-        complete_size = len(content) - len(content) % BLOCK_BYTES
-        self._tail_offset += complete_size
-        self._tail = bytes(content[complete_size:])
+        self._file_size, self._tail_size = max(self._file_size, offset + size), end % BLOCK_BYTES
+        if end >= BLOCK_BYTES or buffer is not self._buffer:
+            self._tail_offset += end - self._tail_size
+            self._buffer[: self._tail_size] = buffer[end - self._tail_size : end]
         return records
 
     def _open_file(self) -> None:
@@ -222,5 +231,4 @@ class RecordLog:
         if self._descriptor != NO_DESCRIPTOR:
             os.close(self._descriptor)
         self._descriptor = NO_DESCRIPTOR
-        self._tail = b""
-        self._tail_offset = self._file_size = 0
+        self._tail_size = self._tail_offset = self._file_size = 0

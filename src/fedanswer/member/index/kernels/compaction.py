@@ -10,11 +10,13 @@ from fedanswer.common.protocol.excerpt_code import FRAGMENT_BYTES, FRAGMENTS
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import (
     cast_address,
+    copy_bytes,
+    find_lowest_bit,
     get_address,
     get_fields,
     get_pointer,
 )
-from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.kernels.layout import Array, Struct
 
 MAX_WORD_BYTES = 24  # A longer word can be cut between two characters.
 
@@ -38,33 +40,49 @@ _FRAGMENT_ROWS = np.array(
     )
 )
 _FIRST_ROWS = _FRAGMENT_ROWS[:, 0].searchsorted(np.arange(_hash_pair(255, 255) + 2)).astype("u1")
+_MAX_FRAGMENT_BYTES = int(_FRAGMENT_ROWS[:, 1].max())
 _hash_compiled_pair = subroutine(_hash_pair)
 
 
 @subroutine
-def _encode_text(text: Array, size: int, capacity: int, is_written: bool) -> tuple[int, int]:
-    """Return how many bytes of `text` fit `capacity` bytes of code, and the size of that code.
+def _encode_text(text: Array, size: int, capacity: int, code: Struct, changed: int) -> int:
+    """Fill `code` with at most `capacity` bytes, and return how many bytes of `text` it holds.
 
-    It reads, and ignores, up to seven bytes after the text.
+    It keeps its part that only the text before `changed` decided. It reads, and ignores, up to
+    seven bytes after the text.
     """
-    position = code_size = 0
-    while position < size and code_size < capacity:
+    count, values, starts = code.size, get_pointer(code.values, 0), get_pointer(code.starts, 0)
+    while count and starts[count - 1] + _MAX_FRAGMENT_BYTES > changed:
+        count -= 1
+    position = np.int64(starts[count]) if count else 0
+    while position < size and count < capacity:
         word = cast_address(get_address(text, position), np.int64)[0]
-        code, length, key = word & 0xFF, 1, _hash_compiled_pair(word, word >> 8)
+        value, length, key = word & 0xFF, 1, _hash_compiled_pair(word, word >> 8)
         for row in range(_FIRST_ROWS[key], _FIRST_ROWS[key + 1]):
             width = _FRAGMENT_ROWS[row, 1]
             if word & (1 << 8 * width) - 1 == _FRAGMENT_ROWS[row, 2] and position + width <= size:
-                code, length = _FRAGMENT_ROWS[row, 3], width
+                value, length = _FRAGMENT_ROWS[row, 3], width
                 break
-        if is_written:
-            text[code_size] = code
-        position, code_size = position + length, code_size + 1
-    return position, code_size
+        values[count], starts[count] = value, position
+        position, count = position + length, count + 1
+    code.size, starts[count] = count, position
+    return int(position)
+
+
+@subroutine
+def _is_letter(byte: int) -> bool:
+    return (byte | _CASE_BIT) - 0x61 & 0xFF < 26
 
 
 @subroutine
 def _is_word_byte(byte: int) -> bool:
-    return 0x30 <= byte <= 0x39 or 0x61 <= byte | _CASE_BIT <= 0x7A or byte >= 0x80
+    return (byte - 0x30 & 0xFF < 10) | _is_letter(byte) | (byte >= 0x80)
+
+
+@subroutine
+def _get_bit(byte: int) -> int:
+    """Return a bit that is the same for both cases of a letter."""
+    return 1 << (byte & _HASH_MASK)
 
 
 @subroutine
@@ -115,10 +133,19 @@ def _score_position(text: Array, position: int, size: int, batch: Array, row: in
 @subroutine
 def _find_anchor(text: Array, size: int, batch: Array, row: int) -> int:
     """Return the first position of the best match, which starts a word or follows a digit."""
-    anchor = max_score = 0
-    for position in range(size):
-        previous = text[position - 1] if position else _SPACE
-        if _is_word_byte(text[position]) and not 0x61 <= previous | _CASE_BIT <= 0x7A:
+    fields, anchor, max_score, first_bytes = get_fields(batch), 0, 0, 0
+    query_index = row // fields.top_k
+    for column in range(fields.term_offsets[query_index], fields.term_offsets[query_index + 1]):
+        first_bytes |= _get_bit(fields.plan_bytes[fields.word_starts[column]])
+    first_bytes |= -(fields.subject_counts[query_index] > 0)
+    for first in range(0, size, 64):
+        starts = 0  # Nearly every branch on a single byte would be mispredicted.
+        for position in range(first, min(first + 64, size)):
+            previous = text[position - 1] if position else _SPACE
+            is_start = _is_word_byte(text[position]) & (not _is_letter(previous))
+            starts |= (is_start & (first_bytes & _get_bit(text[position]) != 0)) << position - first
+        while starts:
+            position, starts = first + find_lowest_bit(starts), starts & starts - 1
             score = _score_position(text, position, size, batch, row)
             if score > max_score:
                 anchor, max_score = position, score
@@ -177,19 +204,27 @@ def _cut_tail(text: Array, stop: int) -> int:
 
 
 @subroutine
-def compact_excerpt(text: Array, size: int, capacity: int, batch: Array, row: int) -> int:
+def compact_excerpt(
+    text: Array, size: int, capacity: int, code: Struct, batch: Array, row: int
+) -> int:
     """Replace slot `row`'s excerpt with at most `capacity` bytes of code, and count them.
 
     `capacity` must hold a word between two marks, unless the excerpt fits it as it is.
     """
-    stop = size if size <= capacity else _encode_text(text, size, capacity, False)[0]
+    if size <= capacity:
+        return size
+    code.size = 0
+    stop = _encode_text(text, size, capacity, code, 0)
     if stop < size:
         anchor = _find_anchor(text, size, batch, row)
         if 3 * anchor > 2 * stop:
             start = min(anchor - stop // 3, size - stop + MAX_WORD_BYTES)
-            size = _cut_head(text, size, start)
-            stop = _encode_text(text, size, capacity, False)[0]
+            size, code.size = _cut_head(text, size, start), 0
+            stop = _encode_text(text, size, capacity, code, 0)
     while stop < size:
         size = _cut_tail(text, min(stop - 1, size - _MARK_SIZE - 1))
-        stop = _encode_text(text, size, capacity, False)[0]
-    return _encode_text(text, size, capacity, True)[1] if size > capacity else size
+        stop = _encode_text(text, size, capacity, code, size - _MARK_SIZE)
+    if size <= capacity:
+        return size
+    copy_bytes(text, get_pointer(code.values, 0), code.size)
+    return int(code.size)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 import zstandard
 
+from fedanswer.common.protocol.cells import MAX_EXCERPT_BYTES
 from fedanswer.common.protocol.query import MAX_PAGE, MAX_PATTERN_TERMS, MAX_TERM_LENGTH
 from fedanswer.member.index.kernels.batch import EXCERPT_RANGE_COUNT
 from fedanswer.member.index.kernels.names.layout import ALIGNER_DTYPE
@@ -192,6 +193,10 @@ WORKSPACE_DTYPE = define_struct(
             define_struct(start="i4", stop="i4", terms="i8", flags="u1", is_chosen="u1"),
             _EXCERPT_PASSAGES * MAX_PASSAGE_SENTENCES,
         ),
+    ),
+    # A compact excerpt, and where each of its bytes starts in the text.
+    code=define_struct(
+        size="i8", starts=("i4", MAX_EXCERPT_BYTES + 1), values=("u1", MAX_EXCERPT_BYTES)
     ),
     pattern=define_struct(
         term_count="i8",

@@ -105,7 +105,7 @@ def fill_passages(batch: Array, query_index: int, segments: Array, workspace: St
             if size == CORRUPT_RECORD:
                 return False
             fields.kinds[row] = _MATCH_ONLY if size == UNQUOTED_RECORD else _EXCERPT
-            text_size += compact_excerpt(target, max(size, 0), share, batch, row)
+            text_size += compact_excerpt(target, max(size, 0), share, workspace.code, batch, row)
             subject_count, excerpt_count = subject_count - 1, excerpt_count - (size > 0)
         fields.text_ends[row] = text_size
     return True

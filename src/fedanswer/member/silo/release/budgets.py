@@ -132,11 +132,14 @@ class Budgets:
             if charge_passages(search.batch, charge.entries, bulk_flags, sequence, day.counts):
                 charge.may_need_top_up = True
                 quota.review_entries(charge.admissions[PASSAGES][1])
-            for index in indexes:
-                call = charge.calls[index]
-                if refusal := self._charge_attempt(charge, search, index, call, monotonic_s):
-                    charge.refusals[index] = refusal
             charge.charged_at_s = monotonic_s
+            if charge.calls:
+                for index in charge.calls.keys() - indexes:
+                    charge.share_payment(index)
+                for index in indexes:
+                    call = charge.calls[index]
+                    if refusal := self._charge_attempt(charge, search, index, call, monotonic_s):
+                        charge.refusals[index] = refusal
         return charge.refusals
 
     def is_reserved(self, charge: Charge) -> bool:
@@ -211,9 +214,14 @@ class Budgets:
     def _exempt_queries(self, charge: Charge) -> list[int]:
         """Keep `charge_passages` from charging refused queries, and those that this returns.
 
-        Those have several attempts. So does the first, if another may have finished sooner.
+        Those are the repeats, and the first attempts that another has overtaken.
         """
-        indexes = [index for index in charge.calls if index not in charge.refusals]
+        repeat_indexes = set(charge.repeat_indexes)
+        indexes = [
+            index
+            for index, call in charge.calls.items()
+            if (index in repeat_indexes or call.payment) and index not in charge.refusals
+        ]
         charge.refund_queries(indexes)
         charge.entries[PASSAGES]["max_count"][indexes] = 0
         charge.entries[PASSAGES]["is_exempt"][[*charge.refusals, *indexes]] = True
@@ -223,7 +231,7 @@ class Budgets:
         self, charge: Charge, search: Search, index: int, call: Call, monotonic_s: float
     ) -> Outcome | None:
         """Waive or charge one of several attempts of `call`, or return why it is refused."""
-        batch, result = charge.batch, charge.get_result(index)
+        batch, result = charge.batch, charge.results[index]
         if call.payment and call.payment.add_attempt(
             result, monotonic_s, charge.resent_flags[index]
         ):

@@ -5,7 +5,7 @@ own, and is compared with the earlier attempt.
 """
 
 import secrets
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -32,7 +32,7 @@ MAX_WAIVER_COUNT = 3
 # partition can delay it that long. The rest covers the deadlines of the call and of its batch.
 WAIVER_INTERVAL_S = 2 * MAX_CLOCK_SKEW_S + 10
 
-Result = tuple[bytes, bytes]  # A query's findings, and the digest of its excerpts.
+Result = tuple[bytes, int]  # A query's findings, and the digest of its excerpts.
 
 
 @dataclass(slots=True)
@@ -76,7 +76,7 @@ class Call:
 
     def get_shape_count(self) -> int:
         """Every attempt searches what the first did, whatever is left of the lookup budget."""
-        return int(self.first_shape_counts[self.first_index])
+        return int(self.first_shape_counts.item(self.first_index))
 
 
 class Days(NamedTuple):
@@ -97,8 +97,8 @@ class Charge:
     repeat_indexes: Sequence[int] = ()
     waived_indexes = b""
     charged_at_s: float | None = None  # None before the search, and after a refund.
-    findings: bytes | bytearray = b""
-    text_digests: bytes | bytearray = b""
+    findings: bytes = b""
+    text_digests: bytes = b""
     first_number = 0  # Of its first query, among all attempts.
     may_need_top_up = False
 
@@ -137,22 +137,26 @@ class Charge:
     def resent_flags(self) -> list[bool]:
         return [each.is_resent for each in self.batch.sections for _ in range(each.query_count)]
 
-    def get_result(self, index: int) -> Result:
-        """Return what query `index` reveals about records."""
-        query_indexes = self.findings[::FINDING_BYTES]
-        rows = range(bisect_left(query_indexes, index), bisect_right(query_indexes, index))
-        findings = [self.findings[FINDING_BYTES * n + 1 : FINDING_BYTES * (n + 1)] for n in rows]
-        return b"".join(findings), bytes(self.text_digests[8 * index : 8 * (index + 1)])
+    @cached_property
+    def results(self) -> list[Result]:
+        """What each query reveals about records. Read it only after the search."""
+        findings, content = [b""] * self.query_count, self.findings
+        for start in range(0, len(content), FINDING_BYTES):
+            findings[content[start]] += content[start + 1 : start + FINDING_BYTES]
+        return list(zip(findings, memoryview(self.text_digests).cast("Q"), strict=True))
 
     def get_call(self, index: int) -> Call:
         """Return the call of query `index`, which is created when its second attempt arrives."""
         if index not in self.calls:
-            call = self.calls[index] = Call(self.shape_counts, index)
-            if self.charged_at_s is not None and index not in self.refusals:
-                call.payment = self.payments[index] = Payment(
-                    self.admissions, index, self.get_result(index), self.charged_at_s
-                )
+            self.calls[index] = Call(self.shape_counts, index)
+            self.share_payment(index)
         return self.calls[index]
+
+    def share_payment(self, index: int) -> None:
+        """Let the charge of first attempt `index`, if it has been made, cover further attempts."""
+        if self.charged_at_s is not None and index not in self.refusals:
+            payment = Payment(self.admissions, index, self.results[index], self.charged_at_s)
+            self.calls[index].payment = self.payments[index] = payment
 
     def refund_queries(self, indexes: list[int]) -> None:
         for quota, admission in self.admissions:
@@ -190,10 +194,11 @@ class RecentCalls:
             self._link_repeats(charge, self._table["repeats"][0, :count].tolist())
 
     def _link_repeats(self, charge: Charge, repeats: list[tuple[int, int]]) -> None:
-        repeat_indexes = []
+        repeat_indexes, earlier = [], charge
         for index, number in repeats:
-            position = bisect_right(self._charges, number, key=attrgetter("first_number"))
-            earlier = self._charges[position - 1]
+            if not 0 <= number - earlier.first_number < earlier.query_count:
+                position = bisect_right(self._charges, number, key=attrgetter("first_number"))
+                earlier = self._charges[position - 1]
             earlier_index = number - earlier.first_number
             if earlier.identities[earlier_index] == charge.identities[index]:
                 charge.calls[index] = earlier.get_call(earlier_index)

@@ -9,7 +9,9 @@ would make it costlier when it has the least CPU time (journal/slow-silos.md).
 from collections import deque
 from statistics import median_low
 
-MAX_WORK = 10**9  # Of one group of batches: a few milliseconds.
+MAX_WORK = 10**9  # Of a batch on the event loop, or of a thread's group: a few milliseconds.
+# Of a group on the event loop. A small silo logs a second of the national load in one write.
+MAX_BACKLOG_WORK = 4 * MAX_WORK
 COLUMN_OVERHEAD = 200_000  # The work of a term or subject in an empty index.
 # A plan's bytes beyond this many are long values, which the interpreter may have to read.
 ORDINARY_PLAN_BYTES, PLAN_BYTE_WORK = 512, 200_000

@@ -39,6 +39,7 @@ from fedanswer.member.silo.release.calls import Charge
 from fedanswer.member.silo.release.durations import MAX_UNCOUNTED_BATCHES, StageDurations
 from fedanswer.member.silo.release.gate import Gate
 from fedanswer.member.silo.release.inline_budget import (
+    MAX_BACKLOG_WORK,
     MAX_DURATION_S,
     MAX_WORK,
     InlineBudget,
@@ -138,7 +139,7 @@ class Releaser:
         self._page_history = PageHistory()
         self._jobs: set[_Job] = set()
         self._unreserved_jobs: deque[_Job] = deque()
-        self._inline_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
+        self._inline_queue = BatchQueue[_Job](max_queued_batches, MAX_BACKLOG_WORK)
         self._thread_queue = BatchQueue[_Job](max_queued_batches, MAX_WORK)
         self._last_reply_s = -math.inf
         self._major_fault_count = 0
@@ -298,6 +299,7 @@ class Releaser:
     ) -> None:
         self.query_counts[outcome.name.lower()] += search.query_count
         link.send(FanoutKind.REPLY, search.encode_blank_reply(batch.batch_id, outcome))
+        search.close()
 
     # The remaining methods may run on worker threads.
 
@@ -325,9 +327,9 @@ class Releaser:
                 _sleep_until(start_s + PADDED_SEARCH_S)
             write_start_s, tick_count = time.monotonic(), self._run_clock.tick_count
             search_s = write_start_s - start_s
-            # A pause or a CPU quota must not look like costly work, but reads from the disk must.
+            # Neither a backlog, a pause nor a CPU quota counts as costly work, but disk reads do.
             if search_s <= MAX_DURATION_S or not self._has_new_major_faults():
-                search_s = time.thread_time() - initial_cpu_s
+                search_s = (time.thread_time() - initial_cpu_s) / len(group)
             self._release_replies(group)
             write_s = (end_s := time.monotonic()) - write_start_s
             write_s = self._run_clock.subtract_stops(write_s, tick_count)
@@ -405,9 +407,9 @@ class Releaser:
             measurement=job.measurement,
             askers=batch.askers,  # type: ignore[arg-type]
             purposes=batch.purposes,  # type: ignore[arg-type]
-            outcomes=search.copy_bytes("outcomes"),  # type: ignore[arg-type]
+            outcomes=search.copy_bytes("outcomes"),
             sections=batch.sections,
-            findings=search.copy_findings(),  # type: ignore[arg-type]
+            findings=search.copy_findings(),
             waived_indexes=job.charge.waived_indexes,
             root_measurements={
                 section.root_key: root.measurement if root else ""

@@ -8,7 +8,7 @@ cannot serve without, an append writes the copy itself, which saves two thread s
 import math
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -49,7 +49,7 @@ class CopiedLog(ChainedLog):
         self._changed = threading.Condition(self._state_lock)
         self._has_work = threading.Event()
         self._queue: list[tuple[str, list[LocatedRecord]]] = []  # A run for each log file.
-        self._queued_count = self._sent_count = 0
+        self._queued_count = self._sent_count = self._waiter_count = 0
         self._resume_at_s = -math.inf  # Appends do not wait before this. Infinite during a stall.
         self._needs_new_part = False
         self._errors: dict[str, Exception] = {}  # By the activity whose last attempt failed.
@@ -85,19 +85,27 @@ class CopiedLog(ChainedLog):
             def is_released() -> bool:
                 return self._sent_count >= count or time.monotonic() < self._resume_at_s
 
-            if not self._changed.wait_for(is_released, COPY_TIMEOUT_S):
+            if not self._wait_for_sender(is_released, COPY_TIMEOUT_S):
                 self._resume_at_s = math.inf
 
     def close(self) -> None:
         super().close()
         with self._changed:
-            self._changed.wait_for(lambda: self._sent_count == self._queued_count, CLOSE_TIMEOUT_S)
+            self._wait_for_sender(lambda: self._sent_count == self._queued_count, CLOSE_TIMEOUT_S)
         self._stop.set()
         self._has_work.set()
 
     @property
     def _is_in_sync(self) -> bool:
         return self._reconciler.is_caught_up and time.monotonic() >= self._resume_at_s
+
+    def _wait_for_sender(self, is_finished: Callable[[], bool], timeout_s: float) -> bool:
+        """Call this with `_changed` held."""
+        self._waiter_count += 1
+        try:
+            return self._changed.wait_for(is_finished, timeout_s)
+        finally:
+            self._waiter_count -= 1
 
     def _request_new_part(self) -> None:
         self._needs_new_part = True
@@ -137,7 +145,8 @@ class CopiedLog(ChainedLog):
                 if self._resume_at_s == math.inf or now_s - started_at_s > COPY_TIMEOUT_S:
                     self._resume_at_s = now_s + RESUME_DELAY_S
                 self._sent_count = count
-                self._changed.notify_all()
+                if self._waiter_count:
+                    self._changed.notify_all()
 
     def _send_records(self, name: str, records: list[LocatedRecord]) -> None:
         # The reconciler finds out when to try again.
