@@ -70,7 +70,7 @@ def test_classifier_cues_change_no_result(monkeypatch):
     examples = [text for texts in read_examples().values() for text in texts]
     texts = [
         "".join(
-            word.strip(".,").lower() + generator.choice([*[" "] * 400, *SEPARATORS])
+            word.strip(".,").lower() + generator.choice([*[" "] * 1500, *SEPARATORS])
             for example in generator.sample(examples, 8)
             for word in example.split()
         )

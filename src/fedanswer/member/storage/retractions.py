@@ -11,7 +11,7 @@ import threading
 import weakref
 import zlib
 from collections.abc import Iterator, Sequence
-from functools import cached_property, partial
+from functools import cached_property
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -78,8 +78,8 @@ def _encode_run(parts: Sequence[_Columns], tokens: list[bytes]) -> bytes:
 
 def _write_run(path: Path, content: bytes) -> None:
     if len(content) < MIN_SYNCED_RUN_BYTES:
-        with open(path, "wb", opener=partial(os.open, mode=PRIVATE_MODE)) as file:
-            file.write(content)
+        path.touch(PRIVATE_MODE)
+        path.write_bytes(content)
     else:
         write_file(path, content, PRIVATE_MODE)
 
