@@ -9,7 +9,8 @@ from collections.abc import Iterable, Iterator
 from functools import cached_property, lru_cache
 from itertools import chain, product
 from operator import attrgetter
-from typing import NamedTuple
+
+import msgspec
 
 from fedanswer.member.disclosure import shareable
 from fedanswer.member.disclosure.quantities import is_count, is_in_name, is_quantity
@@ -79,7 +80,7 @@ _THOUSANDS = re.compile(r"\d{1,3},\d{3}")
 _SHORT_RANGE = re.compile(r"\d\d?[-.]\d\d?")
 
 
-class _Row(NamedTuple):
+class _Row(msgspec.Struct, order=True, gc=False):
     """An identifier of the scanner."""
 
     start: int
@@ -88,7 +89,7 @@ class _Row(NamedTuple):
     is_tentative: int
 
 
-class _Token(NamedTuple):
+class _Token(msgspec.Struct, order=True, gc=False):
     """`digits` is empty unless it is a short number, or a number word."""
 
     start: int
@@ -97,7 +98,7 @@ class _Token(NamedTuple):
     is_spoken: bool
 
 
-_get_digits = attrgetter("digits")
+_get_digits, _get_is_spoken, _get_start = map(attrgetter, ("digits", "is_spoken", "start"))
 
 
 def find_denied_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
@@ -106,8 +107,11 @@ def find_denied_masks(scan: Scan, masks: list[Mask]) -> list[Mask]:
     if scan.hints and "=" in scan.text:
         denied = [mask for mask in _find_url_masks(scan) if not _overlaps_mask(mask, masks)]
     if scan.numerals:
-        denied = sorted([*denied, *_find_address_masks(scan, masks + denied)])
-        denied = sorted([*denied, *_Finder(scan, masks + denied).list_masks()])
+        rows = [*unpack_rows(layout.ValueRow, scan.values)]
+        if addresses := [row for row in rows if layout.EMAIL <= row[0] <= layout.IP]:
+            denied += [*_find_address_masks(scan, addresses, masks + denied)]
+        denied += _Finder(scan, rows, masks + denied).list_masks()
+        denied.sort()
     return denied
 
 
@@ -136,22 +140,18 @@ def _find_url_masks(scan: Scan) -> Iterator[Mask]:
                 yield mask._replace(terms=(*mask.terms, *terms), own_terms=own_terms)
 
 
-def _find_address_masks(scan: Scan, masks: list[Mask]) -> Iterator[Mask]:
+def _find_address_masks(
+    scan: Scan, rows: list[tuple[int, ...]], masks: list[Mask]
+) -> Iterator[Mask]:
     """Mask each unlabelled e-mail address, host or IP address with a digit outside `masks`.
 
     It keeps its terms, so its domain or network still finds the record.
     """
     text, shown_end = scan.text, -1
     terms = memoryview(scan.terms).cast("q")
-    for kind, start, end, *_, first, last, _, is_tentative in unpack_rows(
-        layout.ValueRow, scan.values
-    ):
+    for _, start, end, *_, first, last, _, is_tentative in rows:
         # A scheme, a path or a port is a label.
-        if (
-            is_tentative
-            or not layout.EMAIL <= kind <= layout.IP
-            or _URL_MARK.search(text, start, end)
-        ):
+        if is_tentative or _URL_MARK.search(text, start, end):
             continue
         if _DIGIT.search(text, start, end) and not (
             (shown_end >= 0 and _LIST_SEPARATOR.fullmatch(text, shown_end, start))
@@ -167,24 +167,23 @@ def _hide_spans(text: str, spans: Iterable[tuple[int, int]]) -> str:
     pieces, offset = [], 0
     for start, end in sorted(spans):
         if end > offset:
-            pieces += [text[offset:start], _HIDDEN * (end - max(start, offset))]
+            pieces += text[offset:start], _HIDDEN * (end - (start if start > offset else offset))
             offset = end
     return "".join([*pieces, text[offset:]])
 
 
 class _Finder:
-    def __init__(self, scan: Scan, masks: list[Mask]) -> None:
+    def __init__(self, scan: Scan, rows: list[tuple[int, ...]], masks: list[Mask]) -> None:
         self._scan, self._text = scan, scan.text
         self._rows: list[_Row] = []
         spans, readings = [mask[:2] for mask in masks], scan.readings.decode("latin-1")
-        for kind, start, end, _, _, first, last, _, _, _, is_tentative in unpack_rows(
-            layout.ValueRow, scan.values
-        ):
+        for kind, start, end, _, _, first, last, _, _, _, is_tentative in rows:
             if kind <= layout.PHONE:
                 self._rows.append(_Row(start, end, readings[first:last], is_tentative))
             elif self._is_evident(kind, start, end):
                 spans.append((start, end))
         self._rows.sort()
+        self._row_starts = [*map(_get_start, self._rows)]
         self._remainder = _hide_spans(self._text, spans) if spans else self._text
 
     def _is_evident(self, kind: int, start: int, end: int) -> bool:
@@ -203,11 +202,11 @@ class _Finder:
                 continue
             start, end = self._find_edges(tokens[0].start, tokens[-1].end, previous_end)
             value = self._read_value(tokens, start, end)
-            gap = self._text[previous_end : min(start, previous_end + 12)]
+            gap = self._text[previous_end : min(start, previous_end + 12)] if kind else ""
             if not (kind and _continues_list(kind, previous_value, gap, value)):
                 kind = self._find_kind(tokens, start, end, value)
             if not kind:
-                yield self._deny_tokens(tokens, start, end)
+                yield self._deny_tokens(tokens, start, end, value)
             previous_end, previous_value = end, value
 
     def _list_tokens(self) -> list[_Token]:
@@ -217,8 +216,14 @@ class _Finder:
         for start, end, is_spoken in unpack_rows(layout.Numeral, self._scan.numerals):
             if is_spoken:
                 spoken_spans.append((start, end))
-            while not is_spoken and (digit := _DIGIT.search(text, max(offset, start), end)):
-                first = max(offset, text.rfind(" ", offset, digit.start()) + 1)
+                continue
+            while offset < end:
+                if start > offset and text[start - 1] == " " and text[start] != _HIDDEN:
+                    first = start
+                elif digit := _DIGIT.search(text, max(offset, start), end):
+                    first = max(offset, text.rfind(" ", offset, digit.start()) + 1)
+                else:
+                    break
                 if not (match := _WRITTEN_TOKEN.search(text, first)):
                     offset = len(text)
                     break
@@ -240,7 +245,7 @@ class _Finder:
             padded = encode_text(self._remainder[max(start - 1, 0) : end + 1]).decode("latin-1")
             word = padded[start > 0 :][: end - start].lower()
             digits = _DIGITS.get(word) or _OTHER_NUMBER_WORDS.get(word)
-            index = bisect_left(written, (start + 1,))
+            index = bisect_left(written, start + 1, key=_get_start)
             is_free = not (index and start < written[index - 1].end)
             if digits and is_free and len(_WORD_CHARACTER.findall(padded)) == len(word):
                 tokens.append(_Token(start, end, digits, True))
@@ -253,12 +258,11 @@ class _Finder:
 
     def _find_row(self, start: int, end: int = 0) -> _Row | None:
         """Return the longest certain identifier that holds offset `start`, and reaches `end`."""
-        stop, longest = bisect_left(self._rows, (start + 1,)), None
-        for row in self._rows[max(0, stop - 4) : stop]:
-            is_candidate = row.end > start and row.end > end and not row.is_tentative
-            if is_candidate and not (
-                longest and longest.end - longest.start >= row.end - row.start
-            ):
+        stop, longest = bisect_left(self._row_starts, start + 1), None
+        for row in self._rows[stop - 4 if stop > 4 else 0 : stop]:
+            if row.end <= start or row.end <= end or row.is_tentative:
+                continue
+            if not (longest and longest.end - longest.start >= row.end - row.start):
                 longest = row
         return longest
 
@@ -278,6 +282,8 @@ class _Finder:
         for previous, group in zip([None, *groups], groups, strict=False):
             if (
                 previous
+                and group[0].digits
+                and previous[-1].digits
                 and _LONG_PAUSE.fullmatch(self._remainder, previous[-1].end, group[0].start)
                 and all(token.digits for token in previous + group)
             ):
@@ -293,16 +299,16 @@ class _Finder:
         ]
 
     def _is_joined(self, left: _Token, right: _Token) -> bool:
-        if self._remainder.find(_HIDDEN, left.end, right.start) >= 0:
-            return False
-        if left.digits and right.digits and _PAUSE.fullmatch(self._text, left.end, right.start):
-            return True
-        if _THOUSANDS.fullmatch(self._text, left.start, right.end):  # It is no evident amount.
-            return True
+        if (
+            left.digits and right.digits and _PAUSE.fullmatch(self._text, left.end, right.start)
+        ) or (
+            right.start == left.end + 1 and _THOUSANDS.fullmatch(self._text, left.start, right.end)
+        ):  # Such thousands are no evident amount.
+            return self._remainder.find(_HIDDEN, left.end, right.start) < 0
         row = self._find_row(left.end - 1, right.start)
-        if row is None or (
-            _is_count(right) and _PROSE_GAP.fullmatch(self._text, left.end, right.start)
-        ):
+        if row is None or self._remainder.find(_HIDDEN, left.end, right.start) >= 0:
+            return False
+        if _is_count(right) and _PROSE_GAP.fullmatch(self._text, left.end, right.start):
             return False
         if shareable.is_year(self._text, left.start, left.end):  # "In 2025 48392017 was closed"
             return False
@@ -333,6 +339,8 @@ class _Finder:
             return min(start, row.start), max(end, row.end)
         left = _LEFT_LETTERS.search(self._remainder, max(min_start, start - 7), start)
         right = _RIGHT_LETTERS.match(self._remainder, end)
+        if not (left or right):
+            return start, end
         is_short = _is_short_number(self._text[start:end])
         is_group = left is not None and _is_code_group(left[1], is_short)
         if left and right:
@@ -349,14 +357,12 @@ class _Finder:
 
     def _read_value(self, tokens: list[_Token], start: int, end: int) -> str:
         """Return the text from `start` to `end`, or its digits if it is dictated."""
-        if len(tokens) == 1 and (start, end) == tokens[0][:2] and not tokens[0].is_spoken:
+        token = tokens[0]
+        if len(tokens) == 1 and start == token.start and end == token.end and not token.is_spoken:
             return self._text[start:end]
         if _has_pause_words(tokens, self._text):  # They would make "7 then 3 then 1" a long code.
             return _join_digits(tokens, self._text)
-        if not (
-            any(token.is_spoken for token in tokens)
-            or _SPELLED_LETTER.search(self._text, start, end)
-        ):
+        if not (any(map(_get_is_spoken, tokens)) or _SPELLED_LETTER.search(self._text, start, end)):
             return self._text[start:end]
         row = self._find_row(tokens[len(tokens) // 2].start)
         if not row:
@@ -380,6 +386,8 @@ class _Finder:
 
     def _find_payment_kind(self, end: int, value: str) -> str | None:
         """A valid routing number that is not masked as a tax ID labels an adjacent account."""
+        if len(value) < MIN_WHOLE_LENGTH:
+            return None
         if is_routing_number(value):
             return "routing_number"
         following = _NEXT_NUMBER.match(self._remainder, end)
@@ -400,7 +408,7 @@ class _Finder:
 
     def _list_enclosing_readings(self, start: int, end: int) -> list[str]:
         """Return the readings of the identifiers that add only letters to a span: "IT 87 ..."."""
-        stop = bisect_left(self._rows, (end,))
+        stop = bisect_left(self._row_starts, end)
         return [
             row.reading
             for row in self._rows[max(0, stop - 4) : stop]
@@ -409,18 +417,19 @@ class _Finder:
             if _HIDDEN not in self._remainder[row.start : row.end]
         ]
 
-    def _deny_tokens(self, tokens: list[_Token], start: int, end: int) -> Mask:
-        core = tokens[0].start, tokens[-1].end
-        spans = [core] if core == (start, end) else product({start, core[0]}, {end, core[1]})
-        values = {span: self._read_value(tokens, *span) for span in spans}
+    def _deny_tokens(self, tokens: list[_Token], start: int, end: int, value: str) -> Mask:
+        core, values = (tokens[0].start, tokens[-1].end), {(start, end): value}
+        if core != (start, end):
+            spans = product({start, core[0]}, {end, core[1]})
+            values = {span: self._read_value(tokens, *span) for span in spans}
         is_short = _is_short_number(values[core])
-        rows = self._rows[bisect_left(self._rows, (start,)) : bisect_left(self._rows, (end,))]
+        rows = self._rows[bisect_left(self._row_starts, start) : bisect_left(self._row_starts, end)]
         readings = [row.reading for row in rows if row.end <= end]
         if not is_short:
             readings += self._list_enclosing_readings(*core)
         if _has_pause_words(tokens, self._text):
             readings = list(filter(str.isdigit, readings))
-        if not (is_short or _SPELLED_LETTER.search(self._text, start, end)):
+        if len(values) > 1 and not (is_short or _SPELLED_LETTER.search(self._text, start, end)):
             start, end = core  # The letters beside a searchable value may be a name.
         readings += values.values()
         return create_denied_mask(self._text, start, end, values[start, end], readings)
@@ -452,7 +461,7 @@ def _has_pause_words(tokens: list[_Token], text: str) -> bool:
 def _is_short_number(value: str) -> bool:
     if value.isdigit():
         return len(value) < MIN_WHOLE_LENGTH
-    return sum(map(str.isdigit, value)) < MIN_WHOLE_LENGTH and not any(map(str.isalpha, value))
+    return not any(map(str.isalpha, value)) and sum(map(str.isdigit, value)) < MIN_WHOLE_LENGTH
 
 
 def _is_count(token: _Token) -> bool:

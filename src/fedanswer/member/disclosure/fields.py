@@ -48,7 +48,7 @@ def list_field_edits(scan: Scan) -> Iterator[Edit]:
     text = scan.text
     for match in _SLASHED_LABEL.finditer(text) if scan.cues & layout.SLASHED_LABEL_CUE else ():
         yield Edit(*match.span(), "login" if match["user"] else "password")
-    for match in _FORM_BLANK.finditer(text) if "__" in text else ():
+    for match in _FORM_BLANK.finditer(text) if "_" in text and "__" in text else ():
         yield Edit(
             match.start(), match.start("value"), "" if text[match.start() - 1] == " " else " "
         )
@@ -56,6 +56,8 @@ def list_field_edits(scan: Scan) -> Iterator[Edit]:
     for match in _STATE_LICENSE.finditer(text) if "DL" in text else ():
         yield Edit(*match.span(), f"{match[1]} DL")
     has_assignment = scan.cues & layout.ASSIGNMENT_CUE or "\u2192" in text or "\u2014" in text
+    if not (has_assignment or ":" in text):
+        return
     for separator in (_SEPARATOR if has_assignment else _COLON).finditer(text):
         window = max(0, separator.start() - MAX_KEY_LENGTH), separator.start()
         last_words = text[window[0] : window[1]].rsplit(maxsplit=1)

@@ -67,7 +67,9 @@ def unwrap_lines(text: str) -> str:
             continue
         if line and pieces:
             previous = pieces[-1]
-            if _is_hyphenated(previous, line):
+            if previous[-1] in SENTENCE_MARKS:
+                pieces.append("\n")
+            elif _is_hyphenated(previous, line):
                 is_word = previous.rpartition(" ")[2][:-1].isalpha() and line[0].islower()
                 pieces[-1] = (
                     previous[:-1] if is_word and not _ADDRESS_START.match(line) else previous
@@ -95,12 +97,8 @@ def _starts_item(line: str) -> bool:
 
 
 def _is_wrapped(previous: str, line: str, is_new_paragraph: bool) -> bool:
-    """Return whether `line` continues the sentence at the end of `previous`."""
-    if (
-        previous[-1] in SENTENCE_MARKS
-        or _starts_item(line)
-        or _NEGATIVE_AMOUNT.search(previous[-8:])
-    ):
+    """Return whether `line` continues the unfinished sentence at the end of `previous`."""
+    if _starts_item(line) or _NEGATIVE_AMOUNT.search(previous[-8:]):
         return False
     if _ASSIGNMENT.match(line) and _ASSIGNMENT.match(previous):
         return False

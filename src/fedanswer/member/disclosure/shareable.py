@@ -13,6 +13,7 @@ from fedanswer.member.labels.phrases import read_phrases, split_heading
 from fedanswer.member.text.addresses import is_postal_code
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, MONTHS, parse_words
 from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
+from fedanswer.member.text.words import join_alternatives
 
 MAX_LABEL_DISTANCE = 64
 MAX_LABEL_WORDS = 3
@@ -61,7 +62,9 @@ _QUANTITIES = (
     rf"|(?:\d{{1,3}}[-/])?\d{{1,3}}(?:(?:\.\d+)?%|\+?[ /-]?{UNITS}(?:-old)?)"
     rf"|\d\d?-(?:{_WORDS['compound']})(?:-[a-z]+)?)"
 )
-_TERMS = rf"(?i:(?:19|20)\d0s|[abcp]2[abcp]|q[1-4]|x\d|{_WORDS['term']})"
+_TERMS = (
+    rf"(?i:(?:19|20)\d0s|[abcp]2[abcp]|q[1-4]|x\d|{join_alternatives(_TABLES['words']['term'])})"
+)
 # These need no label. The scanner reads whole dates, amounts and internet addresses.
 # Each lookahead only spares most tokens the alternatives of its group.
 EVIDENT_VALUE = re.compile(
@@ -253,10 +256,12 @@ def find_labelled_kind(text: str, start: int, value: str, *, is_name: bool = Fal
 
     If `is_name`, `value` has the shape of an organization's name, and only that kind counts.
     """
-    window = text[max(0, start - MAX_LABEL_DISTANCE) : start]
+    window = text[start - MAX_LABEL_DISTANCE if start > MAX_LABEL_DISTANCE else 0 : start]
     # Only a reply or a remark in parentheses puts other words between a label and its value.
-    tail = window if "?" in window or _REMARK_END.search(window) else _cut_label_end(window)
-    ending_length, link, is_heading = _read_label_end(tail)
+    if "?" in window or (")" in window and _REMARK_END.search(window)):
+        ending_length, link, is_heading = _read_label_end(window)
+    else:
+        ending_length, link, is_heading = _read_label_end(_cut_label_end(window))
     clause = _REVERSED_CLAUSE.match(window[::-1], ending_length)
     if not clause:
         return None
@@ -267,14 +272,15 @@ def find_labelled_kind(text: str, start: int, value: str, *, is_name: bool = Fal
         # The label, and the words before it that `_accepts_value` reads.
         chunks = heading.split(" ")
         words: list[str] = []
-        while chunks and len(words) <= 2 * MAX_LABEL_WORDS:
+        while chunks and len(words) < MAX_LABEL_WORDS:
             words[:0] = _split_chunk(chunks.pop())
-        for count in range(min(MAX_LABEL_WORDS, len(words)), 0, -1):
-            for kind in _index_labels().get("".join(words[-count:]), ()):
-                if is_name == (kind == "organization") and _accepts_value(
-                    kind, words[:-count], words[-count:], link, value
-                ):
-                    return kind
+        for count, kind in _list_labels(*words[-MAX_LABEL_WORDS:]):
+            while chunks and len(words) <= 2 * MAX_LABEL_WORDS:
+                words[:0] = _split_chunk(chunks.pop())
+            if is_name == (kind == "organization") and _accepts_value(
+                kind, words[:-count], words[-count:], link, value
+            ):
+                return kind
     joined = _JOINED_LABEL.fullmatch(phrase) if is_heading and not is_name else None
     joined_kind = joined.lastgroup if joined else None
     return joined_kind if joined_kind and has_shape(joined_kind, value) else None
@@ -282,11 +288,20 @@ def find_labelled_kind(text: str, start: int, value: str, *, is_name: bool = Fal
 
 def _cut_label_end(window: str) -> str:
     """Return the end of `window` from its last word that cannot be in `_LABEL_END`."""
-    chunks = window.split(" ")
-    count = 1
-    while count < len(chunks) and _may_be_link(chunks[-count]):
-        count += 1
-    return " ".join(chunks[-count:])
+    end = len(window)
+    while (start := window.rfind(" ", 0, end) + 1) and _may_be_link(window[start:end]):
+        end = start - 1
+    return window[start:]
+
+
+@lru_cache(maxsize=_CACHE_SIZE)
+def _list_labels(*words: str) -> list[tuple[int, str]]:
+    """Return the word count and kind of each label that ends `words`, the longest first."""
+    return [
+        (count, kind)
+        for count in range(len(words), 0, -1)
+        for kind in _index_labels().get("".join(words[-count:]), ())
+    ]
 
 
 @lru_cache(maxsize=_CACHE_SIZE)

@@ -120,7 +120,10 @@ def match_turn(text: str, start: int = 0) -> Turn | None:
 
 
 def find_turns(text: str) -> list[Turn]:
-    rows = map(_create_row_turn, _ROW_PREFIX.finditer(text) if _ROW_CELL.search(text) else ())
+    rows = map(
+        _create_row_turn,
+        _ROW_PREFIX.finditer(text) if ";" in text and _ROW_CELL.search(text) else (),
+    )
     rows_by_start = {row.start: row for row in rows}
     starts = {match.end() - (match[0] == "[") for match in _BOUNDARY.finditer(text)}
     turns: list[Turn] = []

@@ -20,7 +20,7 @@ MAX_SPELLING_BYTES = 240
 _SENSITIVE_LABELS = encode_label_kinds(
     "pin", "code", "password", "login", "security_answer", "tax_id", "identity_document", "id"
 )
-_NON_ALPHANUMERIC = re.compile(rb"[^A-Za-z\d]+")
+_NON_ALPHANUMERIC = bytes(code for code in range(256) if not bytes([code]).isalnum())
 _INNER_NUMBER = re.compile(r"(?<!\d)(?:0*[1-9]\d{7,}|\d{7}(?![\dA-Za-z]))")
 _WHOLE_NUMBER = re.compile(rf"\d(?:[ .-]?\d){{{MIN_WHOLE_LENGTH - 1},}}")
 _FIELD_SEPARATOR = re.compile(r" [/-] |/")
@@ -48,7 +48,7 @@ def read_code(value: str) -> str:
     """Return the letters and digits of `value`, as the scanner reads those of a part."""
     if value.isascii() and value.isalnum():
         return value.lower()
-    return _NON_ALPHANUMERIC.sub(b"", encode_text(value)).decode().lower()
+    return encode_text(value).translate(None, _NON_ALPHANUMERIC).decode().lower()
 
 
 def is_unguessable(code: str) -> bool:
@@ -83,16 +83,19 @@ def create_denied_mask(text: str, start: int, end: int, value: str, readings: li
     if is_repetition(code, spelling):
         half_terms = list_whole_terms(code[: len(code) // 2])
         return Mask(start, end, "unlabelled_value", terms=(*half_terms,))
-    own_terms = list_whole_terms(code)
-    others = [*readings, *([] if _HASH.fullmatch(code) else _INNER_NUMBER.findall(value))]
+    own_terms, others = list_whole_terms(code), [*readings]
+    if len(code) >= MIN_WHOLE_LENGTH and not _HASH.fullmatch(code):
+        others += _INNER_NUMBER.findall(value)
     if " " in value and (match := _EDGE_GROUPS.fullmatch(value)):
         others += [match[2], (match[1] or "") + match[2], match[2] + (match[3] or "")]
         others += [token for token in value.split() if len(token) >= MIN_WHOLE_LENGTH]
-    if len(fields := _FIELD_SEPARATOR.split(value)) > 1:  # The account of "7731-0045-9921/12".
+    # The account of "7731-0045-9921/12".
+    if len(code) >= MIN_WHOLE_LENGTH and len(fields := _FIELD_SEPARATOR.split(value)) > 1:
         numbers = filter(_WHOLE_NUMBER.fullmatch, fields)
         others += [each for each in numbers if not is_repetition(read_code(each), each)]
-    codes = sorted(set(map(read_code, set(others) - {value})) - {code, ""})
-    terms = (*own_terms, *(term for each in codes for term in list_whole_terms(each)))
+    terms = (*own_terms,)
+    for other in sorted({*map(read_code, {*others} - {value, code})} - {code, ""}):
+        terms += (*list_whole_terms(other),)
     size = len(spelling.encode())
     if not own_terms or size > MAX_SPELLING_BYTES:
         return Mask(start, end, "unlabelled_value", terms=terms)
