@@ -112,6 +112,8 @@ In each area, entries about replaced designs come last.
 | | [large-rosters](large-rosters.md) | What grows with 2,700 members, and why p99 misses its goal there |
 | | [compact-replies](compact-replies.md) | Cells of 200 bytes, slots against a pool, and composition for 2,700 silos |
 | | [leaves](leaves.md) | How roots and leaves divide a batch, and what ticks, reports and failover cost |
+| | [second-answers](second-answers.md) | Supplements against a new composition, shared fence reads, and padding by holders |
+| | [national-admission](national-admission.md) | The window and the end of the wait at 2,700 members |
 | | [baseline](baseline.md) | The commit that later speed is compared with |
 | | [throughput](throughput.md) | What each change gained on ten CPUs |
 | | [first-release-performance](first-release-performance.md) | Every figure of the first release |

@@ -56,3 +56,18 @@ and leaves the notices and the details for their first use. A match copies lists
 That is 0.46 and 0.57 times. At 2,700 the new figure includes the derived citations, which 0.4.0 lacks; on the same records of format 5 an earlier step already took 0.42 times, with identical JSON.
 Copying `contributed` on first use then gave 0.38 and 0.54 times, on a busier machine.
 An account with 800 holders takes 1.2 ms, against 2.2. What remains is about 1.4 µs for each holder's two structs and eight lists.
+
+## The widely held account
+
+When every member asked for it, p99 was 9 to 10 s. In a replay, the roots and stores were not the cause: the load's client processes fell 2 to 3 s behind their schedule. Their checker reads every field of both answers, which was 77% of their samples.
+`ask` itself takes 40 µs to expand an answer, whatever its holders. Each holder had nine lists, and the lines that allocate them had the most samples, since a first answer survives collections while it waits for its second.
+
+Matches are now built by column, and share equal lists, which leaves two for each holder. The JSON of 512 recorded answers and of random replies is unchanged. Two alternating runs on a busy machine, in CPU µs:
+
+| 800 holders | Before | Now |
+|---|---|---|
+| Reading `matches` | 1,955, 1,483 | 1,226, 1,217 |
+| The checker, with the last 150 answers alive | 8,498, 7,763 | 4,562, 6,457 |
+| Reading `matches`, mean of the mix | 160, 146 | 163, 155 |
+
+A list of 800 objects cannot be read in constant time, and the documented type is a list. A third of the checker's remaining time is the text and the JSON that it hashes. A member's own client reads one such answer, and a process of the load about a hundred.

@@ -1,0 +1,33 @@
+# Admission and the end of the wait at 2,700 members
+
+## The window
+
+Its rules were made for a quorum of 20 ms and one batch at a time. At 2,700 members a quorum takes 250 ms without any load, and the leaves merge all roots' batches.
+
+- The target of 0.35 s was close to the usual time, so the window sank to its minimum of 31 queries a root.
+- A backlog left only when all of it fitted, and a "delayed" batch let no partial one overlap. That is stop-and-wait, at about 60 queries/s a root.
+- The same minimum, 945 in all, was too large for a service that has lost most of its capacity. Every batch then timed out.
+
+Above 256 members the target is now 0.62 s at this size, any free part of the window is used, and its minimum is 270. It starts at its maximum, and falls to twice the outstanding cost at the first slow batch.
+
+`python -m journal.experiments.national_admission` puts 30 production queues before one shared queue of fixed capacity, with 1,500 queries/s for 30 s. One root gets a tenth of them. It models no CPU, client or retry. One seed; the changes were not run apart.
+
+| Scenario | Answers/s: before; now | Refused | Timed out | Answers' p99, ms | Refusals' p50, ms |
+|---|---|---|---|---|---|
+| Quorum after 250 ms | 1,458; 1,488 | 1,044; **0** | 0; 0 | 685; **428** | |
+| After 400 ms | 1,413; 1,488 | 2,356; **0** | 0; 0 | 846; 608 | |
+| 600 ms later for 3 s | 1,375; 1,477 | 2,382; 163 | 0; 0 | 1,628; 993 | 358; 312 |
+| Stores stop for 0.5 s | 1,453; 1,488 | 1,063; **0** | 0; 0 | 714; 509 | |
+| Capacity of 1,400 | 1,405; 1,392 | 2,431; 2,372 | 0; 0 | 894; 1,295 | 231; 241 |
+| Capacity of 750 | 748; 749 | 20,910; 21,759 | 0; 411 | 2,228; 2,350 | 606; 210 |
+| Capacity of 400 | **92; 393** | 30,955; 32,172 | 7,677; 2,683 | 2,497; 2,412 | 691; 206 |
+
+The price is in the last three rows. Slightly above capacity, answers take 0.4 s longer. A sudden overload of two to four times first fills the large window, and some queries of its first seconds time out.
+
+## The slowest tenth
+
+In the [third national run](national-runs.md), one to three silo machines were always behind, and first answers waited 430 to 665 ms beyond the quorum. Those are 3 to 8% of the roster, far more than the 0.5% of `nearly_all_replied`.
+Once the awaited silos are at most 10%, by count and by size, the grace period now counts from the send. That also covers one leaf that has not reported. A supplement adds the others.
+
+**A replay did not show a gain.** It stopped a twelfth of the silos for 0.15 to 0.5 s at a time, at 90 queries/s. The wait beyond the quorum had a p99 of 146 ms without the rule and 145 with it, in one run each.
+A stopped silo is silent, which the older rule already detects. The new one bounds the wait for silos that acknowledge and then lag, which the replay cannot produce.
