@@ -67,12 +67,12 @@ def test_classifier_cues_change_no_result(monkeypatch):
         return unquoted.list_unquoted_spans(text, sentences, privileged)
 
     generator = random.Random(0)
-    examples = [text for texts in read_examples().values() for text in texts]
+    examples = read_examples()
     texts = [
         "".join(
-            word.strip(".,").lower() + generator.choice([*[" "] * 1500, *SEPARATORS])
-            for example in generator.sample(examples, 8)
-            for word in example.split()
+            word.strip(".,").lower() + generator.choice([*[" "] * 800, *SEPARATORS])
+            for name in generator.sample([*["customers", "general"] * 4, "restricted"], 7)
+            for word in generator.choice(examples[name]).split()
         )
         for _ in range(500)
     ]

@@ -164,7 +164,7 @@ def _find_address_masks(
 
 
 def _hide_spans(text: str, spans: Iterable[tuple[int, int]]) -> str:
-    pieces, offset = [], 0
+    pieces, offset = list[str](), 0
     for start, end in sorted(spans):
         if end > offset:
             pieces += text[offset:start], _HIDDEN * (end - (start if start > offset else offset))
