@@ -7,7 +7,7 @@ import pytest
 
 from fedanswer.enclave.aggregator import routes
 from fedanswer.enclave.aggregator.jobs import assign_jobs
-from fedanswer.enclave.aggregator.leaf import JOIN_PAUSE_S
+from fedanswer.enclave.aggregator.leaf_status import JOIN_PAUSE_S
 from fedanswer.enclave.aggregator.peer_messages import PeerKind
 from tests.aggregator.harness import Harness, Node, create_query, list_outcomes
 from tests.aggregator.test_leaves import FAILOVER_TICKS, list_served_silos

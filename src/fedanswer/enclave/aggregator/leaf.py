@@ -3,9 +3,7 @@
 import math
 import time
 from collections import defaultdict
-from collections.abc import Iterable
 from itertools import count
-from statistics import median_high
 
 from fedanswer.common.attestation.enclave import VerifiedEnclave
 from fedanswer.common.errors import ProtocolError
@@ -15,19 +13,9 @@ from fedanswer.common.protocol.fanout import REPLY_HEADER, FanoutKind
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.tasks import call_after_reading
 from fedanswer.enclave.aggregator.askers import AskerReport
-from fedanswer.enclave.aggregator.merged_batch import (
-    MergedBatch,
-    group_requests,
-    partition_silos,
-)
-from fedanswer.enclave.aggregator.peer_messages import (
-    LeafReport,
-    LeafStatus,
-    PeerKind,
-    PeerLink,
-    RootBatch,
-    get_measurement,
-)
+from fedanswer.enclave.aggregator.leaf_status import StatusPublisher
+from fedanswer.enclave.aggregator.merged_batch import MergedBatch, group_requests, partition_silos
+from fedanswer.enclave.aggregator.peer_messages import LeafReport, PeerKind, PeerLink, RootBatch
 from fedanswer.enclave.aggregator.reports import MAX_REPORT_BYTES, Event, Request
 from fedanswer.enclave.aggregator.roster import Roster, get_roster, get_tick_s
 from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
@@ -38,9 +26,6 @@ MAX_QUEUED_QUERIES, MAX_OPEN_BATCHES = 4096, 2048
 # After both without a response, roots test the silo's link. On a large roster, some machine of
 # silos is always slow, and challenges would add to its load.
 SILO_SILENCE_S, SILO_SILENCE_TICKS = 0.3, 8
-VOTE_LIFETIME_S = 2.0
-# A new leaf is busy with handshakes, so it reports that it is slow until they end or pause.
-JOIN_PAUSE_S, MAX_JOIN_S = 1.0, 20.0
 TIMER_RESOLUTION_S = 0.001
 _REPLY = FanoutKind.REPLY.value
 
@@ -53,26 +38,16 @@ class Leaf:
         self._chain = chain
         self._sessions = sessions
         self._own_key, self._own_code = own.signing_key, own.measurement
-        self._roster = get_roster(chain)
-        # For each root, the bitmap of the silos that it may reach, and the last that it was sent.
-        self._silos: dict[PeerLink, int] = {}
-        self._statuses: dict[PeerLink, LeafStatus] = {}
-        self._is_withdrawn = False
+        self._status = StatusPublisher(chain, sessions, own.measurement)
         self._responded_at_s: dict[str, float] = {}  # By member.
-        self._silent_silos = 0  # A bitmap.
-        self._votes: dict[PeerLink, tuple[float, float]] = {}  # Cast at, and slow until.
-        self._slow_until_s = -math.inf
-        self._started_at_s, self._joined_at_s = time.monotonic(), math.inf
         self._newest_batches: dict[PeerLink, RootBatch] = {}  # That have `urgent_batches`.
         self._queue: list[Request] = []
         self._queued_query_count = 0
         self._send_at_s = math.inf
         self._batches: dict[int, MergedBatch] = {}
         self._batch_ids = count(1)
-        sessions.change_listeners.append(self._handle_silo_change)
         sessions.end_listeners.append(self._abandon_replies)
         sessions.revocation_listeners.append(self._forward_revocations)
-        chain.listeners.append(self._handle_policy_change)
 
     @property
     def is_awaited(self) -> bool:
@@ -81,17 +56,16 @@ class Leaf:
 
     def set_withdrawn(self, is_withdrawn: bool) -> None:
         """While it is set, the roots use other leaves."""
-        self._is_withdrawn = is_withdrawn
-        self._send_statuses()
+        self._status.is_withdrawn = is_withdrawn
+        self._status.send_statuses()
 
     def handle_tick(self) -> None:
         now_s = time.monotonic()
         for batch in [each for each in self._batches.values() if each.expires_at_s < now_s]:
             del self._batches[batch.id]
-        self._silent_silos = self._find_silent_silos(now_s)
-        votes = [end_s for at_s, end_s in self._votes.values() if now_s < at_s + VOTE_LIFETIME_S]
-        self._slow_until_s = max(self._slow_until_s, median_high(votes or [-math.inf]))
-        self._send_statuses()
+        self._status.silent_silos = self._find_silent_silos(now_s)
+        self._status.count_votes(now_s)
+        self._status.send_statuses()
 
     def handle_root_message(self, link: PeerLink, kind: int, payload: bytes) -> None:
         if kind == PeerKind.BATCH:
@@ -103,15 +77,12 @@ class Leaf:
         elif kind == PeerKind.ROOT_HELLO:
             revocations = self._sessions.revocations.signed_revocations
             link.send(PeerKind.REVOCATIONS, encode_message(revocations))
-            self._silos[link] = self._find_silos(link, self._roster)
-            self._send_statuses()
+            self._status.add_root(link)
         elif kind == PeerKind.ASKERS:
             self._sessions.askers.add_report(decode_message(remove_padding(payload), AskerReport))
 
     def handle_root_close(self, link: PeerLink) -> None:
-        self._silos.pop(link, None)
-        self._statuses.pop(link, None)
-        self._votes.pop(link, None)
+        self._status.remove_root(link)
         self._newest_batches.pop(link, None)
 
     def handle_silo_response(self, session: SiloSession, kind: int, payload: bytes) -> None:
@@ -135,16 +106,14 @@ class Leaf:
 
     def send_sections(self) -> None:
         """Send the queued batches to their silos."""
-        queue, self._queue = [each for each in self._queue if each.link in self._silos], []
+        queue, self._queue = [each for each in self._queue if each.link in self._status.roots], []
         self._queued_query_count, self._send_at_s = 0, math.inf
         for requests in group_requests(queue):
             roster = get_roster(self._chain, requests[0].batch.policy_version)
             for request in requests:
-                is_current = roster.policy.version == self._roster.policy.version
-                link = request.link
-                silos = self._silos[link] if is_current else self._find_silos(link, roster)
+                silos = self._status.get_silos(request.link, roster)
                 if unreachable := request.silos & ~silos:
-                    self._send_statuses()
+                    self._status.send_statuses()
                     self._refuse_silos(request, unreachable, Outcome.DISCONNECTED)
                     request.silos &= silos
             if requests := [request for request in requests if request.silos]:
@@ -157,15 +126,16 @@ class Leaf:
     def _answer_ping(self, link: PeerLink, slow_s: float) -> None:
         now_s = time.monotonic()
         if link.peer.signing_key != self._own_key:
-            self._votes[link] = now_s, now_s + slow_s
-        if self._silent_silos and link in self._silos:
-            self._silent_silos = self._find_silent_silos(now_s)
-            self._send_statuses([link])
+            self._status.record_vote(link, slow_s, now_s)
+        if self._status.silent_silos and link in self._status.roots:
+            self._status.silent_silos = self._find_silent_silos(now_s)
+            self._status.send_statuses([link])
         link.send(PeerKind.PING)
 
     def _find_silent_silos(self, now_s: float) -> int:
-        since_s = now_s - max(SILO_SILENCE_S, SILO_SILENCE_TICKS * get_tick_s(self._roster.count))
-        indexes = self._roster.policy.member_indexes
+        roster = self._status.roster
+        since_s = now_s - max(SILO_SILENCE_S, SILO_SILENCE_TICKS * get_tick_s(roster.count))
+        indexes = roster.policy.member_indexes
         members = {
             session.member
             for batch in self._batches.values()
@@ -271,7 +241,7 @@ class Leaf:
         """Send each root one frame, unless that would be large. The newest batch is first."""
         frames, sizes = defaultdict(list), defaultdict[PeerLink, int](int)
         if any(event.absence for batch in batches for event in batch.events):
-            self._send_statuses()  # A root then chooses another leaf for them.
+            self._status.send_statuses()  # A root then chooses another leaf for them.
         for batch in reversed(batches):
             for link, report in batch.pop_reports(
                 self._is_urgent, self._own_code, time.monotonic()
@@ -289,50 +259,13 @@ class Leaf:
         for link, reports in frames.items():
             link.send(PeerKind.REPORT, encode_message(reports))
 
-    def _may_reach(self, link: PeerLink, session: SiloSession | None) -> bool:
-        """P6: a silo has itself verified the code of every root that gets its replies."""
-        code = get_measurement(link)
-        return session is not None and (code == self._own_code or code in session.other_code)
-
-    def _find_silos(self, link: PeerLink, roster: Roster) -> int:
-        sessions = enumerate(map(self._sessions.connected.get, roster.policy.member_names))
-        return sum(1 << silo for silo, session in sessions if self._may_reach(link, session))
-
-    def _handle_silo_change(self, member: str) -> None:
-        if (now_s := time.monotonic()) < self._joined_at_s:
-            is_complete = len(self._sessions.connected) >= self._roster.count
-            end_s = min(now_s + JOIN_PAUSE_S, self._started_at_s + MAX_JOIN_S)
-            self._joined_at_s = -math.inf if is_complete else end_s
-        if (silo := self._roster.policy.member_indexes.get(member)) is not None:
-            session, bit = self._sessions.connected.get(member), 1 << silo
-            for link, silos in self._silos.items():
-                self._silos[link] = silos | bit if self._may_reach(link, session) else silos & ~bit
-
     def _abandon_replies(self, session: SiloSession) -> None:
         for batch in [each for each in self._batches.values() if session in each.pending]:
             event = Event(batch.pending[session], session, absence=Outcome.DISCONNECTED)
             batch.add_event(event, time.monotonic())
             self._end_wait(batch, session)
 
-    def _handle_policy_change(self) -> None:
-        self._roster = get_roster(self._chain)
-        self._silent_silos = 0
-        self._silos = {link: self._find_silos(link, self._roster) for link in self._silos}
-        self._send_statuses()
-
     def _forward_revocations(self, encoded: bytes) -> None:
         """Links are ordered, so a root has a silo's revocations before that silo's next reply."""
-        for link in self._silos:
+        for link in self._status.roots:
             link.send(PeerKind.REVOCATIONS, encoded)
-
-    def _send_statuses(self, links: Iterable[PeerLink] = ()) -> None:
-        """Send each changed status to `links`, or else to all roots."""
-        version, size = self._roster.policy.version, self._roster.bitmap_size
-        silent = self._silent_silos.to_bytes(size, "little")
-        is_slow = time.monotonic() < max(self._slow_until_s, self._joined_at_s)
-        for link in links or self._silos:
-            silos = (0 if self._is_withdrawn else self._silos[link]).to_bytes(size, "little")
-            status = LeafStatus(version, silos, silent, self._is_withdrawn, is_slow)
-            if status != self._statuses.get(link):
-                self._statuses[link] = status
-                link.send(PeerKind.LEAF_STATUS, encode_message(status))
