@@ -24,7 +24,7 @@ The documents are a two-hundredth of the target's, 6.7M in all, because the full
 | **A first answer** | **84** | Half a tick less for the typical one |
 
 For throughput, a query needs 2,700 searches of 17 µs, so 1,500 queries/s need 69 of the silos' 288 cores, and 2 for composition. Replies of 303 bytes enter an operator's machine twice, at the leaf and at the root:
-1.6 MB a query, or 225 MB/s at each of 11 machines in a burst. Their tunnels have carried 125 MB/s each way, so **the bytes are the nearest limit**, at or below the target's rate.
+1.6 MB a query, or 225 MB/s at each of 11 machines in a burst. Plain TCP between those machines carried 124 to 310 MB/s each way at once, with a median of 283. So **the bytes are the nearest limit**, at about 1,900 queries/s.
 
 ## Before this round of changes
 
@@ -58,3 +58,27 @@ Silos thus got 2.8 times the frames that the ticks need, and the slow ones never
 
 So the machines were busy with work that the coordination made, and more aggregators added to it: 30 had carried 500 queries/s. The changes to try, in order, are no resend or wait for a silo that is slow but alive,
 one pass over all of a tick's reports, separate roots and leaves, fewer stores, cheaper idle links, and then fewer bytes.
+
+## With separate roots and leaves
+
+Commit `13e1b937`: 22 leaves, 30 roots and 3 stores, and 60 silos on each of 45 machines. One run of 100 s at 1,000 queries/s, with all six events. **p50 was 422 ms, 5 times the limit, and p99 1,479 ms. Two of 114,858 were refused.**
+A run of 40 s before it, while three of the operator's machines had 30 to 40% steal, had a p50 of 571 ms and a p99 of 5.2 s.
+
+| Phase, ms | p50 | p90 | p99 |
+|---|---|---|---|
+| In the root's queue, a batch's oldest query | 81 | 98 | 123 |
+| From the send until the first silo has replied | 154 | 194 | 238 |
+| Until half have | 190 | 247 | 347 |
+| Until 90% have | 244 | 336 | 474 |
+| From the quorum (209) until the wait ends: the long tail | 63 | 121 | 192 |
+| Composition | 13 | 31 | 59 |
+| Save | 27 | 63 | 159 |
+| In the root, in all | 397 | 581 | 998 |
+
+| Median machine, % of its CPUs | Computing | Kernel and sending | Disk | Steal (worst machine) | Idle |
+|---|---|---|---|---|---|
+| Roots and leaves | 29 | 20 | 0 | 2 (6) | 49 |
+| Silos | 27 | 9 | 2 | 1 (54) | 60 |
+
+**The machines now mostly wait, for each other.** One tick for all makes every phase a burst: 60 silos wake on 8 cores, each hop moves a tick's bytes at once, and a leaf builds 30 reports in 25 ms. 13% of the sections missed their leaf's tick, which costs 100 ms.
+The last were again the silos of two machines with over 50% steal. They stayed more than 2.5 s behind, which is the likely reason why only 47% of the answers were complete within 3 s.

@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
@@ -102,6 +103,7 @@ def run_machine(
         stack.callback(machine.start_nodes, plan.offline_silos)
         time_meter = TimeMeter(machine)
         with run_load(load, history_directory, wait_for_start=prepare_start):
+            print(f"started_at_s={time.time():.1f}", flush=True)
             injector = FaultInjector(machine, plan, meters[0], read_clock())
             injector.run_faults(options.duration_s, time_meter.stop_clock)
         for event in (*injector.outages, *meters[0].list_events(), *samples):

@@ -57,6 +57,8 @@ def read_counts(machine: Machine) -> Counts:
                 for name, labels, value, *_ in family.samples:
                     if name == "fedanswer_silo_batch_stage_seconds_bucket":
                         sums[f"silo_{labels['stage']}"][float(labels["le"])] = int(value)
+                    elif name == "fedanswer_silo_queries_total":
+                        counts[node.name, f"silo_queries_{labels['result']}", NO_BOUND] = int(value)
         for stage, totals in sums.items():
             for bound_s, (lower, upper) in zip(
                 totals, pairwise([0, *totals.values()]), strict=True

@@ -10,13 +10,16 @@ import os
 import shutil
 import sys
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from contextlib import closing, contextmanager
+from itertools import cycle
 from pathlib import Path
 
 import msgspec
 
 from benchmarks.main_job.machine import Machine
+from benchmarks.main_job.national_faults import PROVIDER_SHARE, plan_faults
 from benchmarks.main_job.national_run import add_run_options, print_figures, run_machine
 from benchmarks.main_job.preparation import read_manifest, wait_until_idle, write_manifest
 from benchmarks.main_job.time_breakdown import TimeBreakdown, print_breakdowns
@@ -28,11 +31,12 @@ from fedanswer.common.config import read_json, write_json
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.silo.membership import join_service
 from fedanswer.member.vectors.model import HUB_DIGEST
-from fedanswer.workload.history import FILE_SUFFIX, read_history
+from fedanswer.workload.history import FILE_SUFFIX, Event, Outage, read_history, select_events
 from fedanswer.workload.national import NationalTraffic, create_national_consortium
 from fedanswer.workload.operations import ask_question
 from fedanswer.workload.population import populate_silos
 from fedanswer.workload.questions import Question
+from fedanswer.workload.report import format_figures, list_incomplete_asks
 
 ASSIGNMENTS_NAME = "machines.json"
 
@@ -90,8 +94,14 @@ def provision_machines(options: argparse.Namespace) -> None:
         assignments[host].node_names += [f"platform-{index}", f"replica-{index}"]
     for index, host in enumerate(options.coordinator_hosts):
         assignments[host].node_names.append(f"coordinator-{index}")
-    for index, host in enumerate(options.silo_hosts):
-        assignments[host].node_names += names[index :: len(options.silo_hosts)]
+    # A provider's silos run on its own machines, unless there are too few.
+    provider_silos = set(plan_faults(names, consortium.seed, (), True).provider_silos)
+    provider_count = round(PROVIDER_SHARE * len(options.silo_hosts))
+    provider_hosts = cycle(options.silo_hosts[:provider_count] or options.silo_hosts)
+    other_hosts = cycle(options.silo_hosts[provider_count:])
+    for name in names:
+        host = next(provider_hosts if name in provider_silos else other_hosts)
+        assignments[host].node_names.append(name)
     write_json(directory / ASSIGNMENTS_NAME, (port, list(assignments.values())))
 
 
@@ -104,6 +114,7 @@ class Participant:
             self.directory / ASSIGNMENTS_NAME, tuple[int, list[Assignment]]
         )
         self.hosts = [assignment.host for assignment in assignments]
+        self.host_by_node = {name: each.host for each in assignments for name in each.node_names}
         self.assignment = assignments[index := self.hosts.index(options.host)]
         self.consortium = read_manifest(self.directory)
         self.machine = Machine(self.directory, set(self.assignment.node_names))
@@ -186,7 +197,17 @@ class Participant:
         if self.peers.is_first:
             print_breakdowns(breakdowns)
             history = read_history(history_directory)
+            self._print_incomplete_hosts(history)
             sys.exit(0 if print_figures(history, self.consortium, options) else 1)
+
+    def _print_incomplete_hosts(self, history: Sequence[Event]) -> None:
+        """Count the incomplete answers that lack a silo of each host, which never had an outage."""
+        failed_silos, counts = {each.silo for each in select_events(history, Outage)}, Counter()
+        for ask in list_incomplete_asks(history):
+            missed = last.missed if (last := ask.second_answer or ask.answer) else ()
+            hosts = {self.host_by_node[silo] for silo in missed if silo not in failed_silos}
+            counts.update(hosts or ["other"])
+        print(format_figures({"incomplete_answers_by_host": dict(counts.most_common(8))}))
 
     async def _wait_for_complete_answer(self) -> None:
         consortium = self.consortium
