@@ -73,6 +73,8 @@ class Layout(NamedTuple):
     unused_names: list[str]
     other_headings: dict[int, str]  # Of the columns that hold no field, by index.
     known_markings: dict[tuple[object, ...], dict[str, object]]  # By the cells that decide them.
+    marking_indexes: list[int]
+    key_indexes: list[int]  # Of the ID and the date.
 
     def list_text_indexes(self) -> list[int]:
         """Return the indexes of the columns that other members can search."""
@@ -126,7 +128,7 @@ class Layout(NamedTuple):
         self, cells: Sequence[object], stated_type: object
     ) -> dict[str, object]:
         """Return `markings.read_markings`. Those columns have few distinct values."""
-        key = (stated_type, *[cells[index] for group in self.markings if group for index in group])
+        key = (stated_type, *map(cells.__getitem__, self.marking_indexes))
         if not _SCALAR_TYPES.issuperset(map(type, key)):
             return self.markings.read_markings(cells, stated_type)
         if (result := self.known_markings.get(key)) is None:
@@ -141,7 +143,7 @@ class Layout(NamedTuple):
         fields = {"type": cells[self.indexes["type"][0]]} if "type" in self.indexes else {}
         fields |= self.read_marking_columns(cells, fields.get("type"))
         headings = self.other_headings
-        markings = [read_cell_marking(name, cells[index]) for index, name in headings.items()]
+        markings = [*map(read_cell_marking, headings.values(), map(cells.__getitem__, headings))]
         if not _SCALAR_TYPES.issuperset(map(type, cells)) and (
             indexes := [index for index, cell in enumerate(cells) if isinstance(cell, dict | list)]
         ):
@@ -220,9 +222,9 @@ def find_layout(header: Sequence[object], column_map: ColumnMap) -> Layout:
     headings = {i: str(cell or "") for i, cell in enumerate(header) if i not in field_indexes}
     if ("is_restricted", "") in column_map:  # These names may mean something else.
         headings = dict.fromkeys(headings, "")
-    return Layout(
-        names, indexes, other_text_indexes, markings, id_name, labels, unused_names, headings, {}
-    )
+    key_indexes = [*indexes.get("id", ()), *indexes.get("created_at", ())]
+    columns = names, indexes, other_text_indexes, markings, id_name, labels, unused_names
+    return Layout(*columns, headings, {}, [*chain(*markings)], key_indexes)
 
 
 def _find_labels(

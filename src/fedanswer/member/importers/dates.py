@@ -11,8 +11,9 @@ from fedanswer.member.importers.options import RecordDateOrder
 from fedanswer.member.importers.source import InputError, Source
 
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d(?:$|[T ]\d\d:\d\d:)")
-_CLOCK_TIME = re.compile(
-    r"(\d{4}-\d\d-\d\d) (\d\d?):(\d\d)(?::(\d\d))?(?: ?([ap])m)?", re.I | re.ASCII
+_NUMERIC_TIME = re.compile(
+    r"(\d\d?)[-/.](\d\d?)[-/.]([12]\d{3})(?: (\d\d?):(\d\d)(?::(\d\d))?(?: ?(?P<half>[ap])m)?)?",
+    re.I | re.ASCII,
 )
 _YEAR_LAST = re.compile(r"(\d{1,2})[-/.](\d{1,2})[-/.](\d{4})(?!\d)")
 _YEAR_FIRST = re.compile(r"^(?:[A-Za-z]{3,9},? )?\d{4}")  # After any weekday.
@@ -88,6 +89,8 @@ def _parse_text(text: str, date_order: RecordDateOrder | None) -> datetime:
             return datetime.fromisoformat(text)
         except ValueError:
             pass
+    if time := _parse_numeric_time(text, date_order):
+        return time
     if SPREADSHEET_SERIAL.fullmatch(text):
         return _SPREADSHEET_EPOCH + timedelta(seconds=round(float(text) * 86_400))
     if _UNIX_SECONDS.fullmatch(text):
@@ -105,12 +108,20 @@ def _parse_text(text: str, date_order: RecordDateOrder | None) -> datetime:
         text = f"{match[3]}-{month:02}-{day:02}{text[match.end() :]}"
     with suppress(ValueError):
         return datetime.fromisoformat(text)
-    if match := _CLOCK_TIME.fullmatch(text):
-        day_text, hour, minute, second, half = match.groups()
-        if not half or 1 <= int(hour) <= 12:
-            hour = int(hour) % 12 + 12 * (half.lower() == "p") if half else int(hour)
-            return datetime.fromisoformat(f"{day_text}T{hour:02}:{minute}:{second or '00'}")
     return _parse_free_text(text, date_order)
+
+
+def _parse_numeric_time(text: str, date_order: RecordDateOrder | None) -> datetime | None:
+    """Read what spreadsheets write, such as 3/14/2026 9:30 PM, in a tenth of dateutil's time."""
+    if not (match := _NUMERIC_TIME.fullmatch(text)):
+        return None
+    first, second, year, hour, *rest = map(int, match.groups("0")[:-1])
+    if half := match["half"]:
+        if not 1 <= hour <= 12:
+            return None
+        hour = hour % 12 + 12 * (half in "pP")
+    month, day = _order_month_and_day(first, second, None if date_order == "ymd" else date_order)
+    return datetime(year, month, day, hour, rest[0], rest[1], tzinfo=UTC)
 
 
 @lru_cache(maxsize=4096)

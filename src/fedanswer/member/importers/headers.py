@@ -204,10 +204,14 @@ class HeaderTracker:
     """Follows the rows below a header, and has the `layout` of the table that they are in."""
 
     def __init__(self, layout: Layout, column_map: ColumnMap) -> None:
-        self.layout, self._column_map = layout, column_map
+        self._set_layout(layout)
+        self._column_map = column_map
         self.is_at_gap = False
-        self._has_record = False
         self._is_double_spaced = False  # A gap then separates no tables.
+
+    def _set_layout(self, layout: Layout) -> None:
+        self.layout, self._has_record = layout, False
+        self._key_indexes = [*layout.indexes.get("id", ()), *layout.indexes.get("text", ())[:1]]
 
     def advance_to_row(self, cells: Cells) -> bool:
         """Return whether the next row, `cells`, is the header of a table with other columns."""
@@ -219,8 +223,7 @@ class HeaderTracker:
         if not self._has_record:
             self._has_record, self._is_double_spaced = True, follows_gap
         self._is_double_spaced &= follows_gap
-        layout = self.layout
-        keys = [*layout.indexes.get("id", ()), *layout.indexes.get("text", ())[:1]]
+        layout, keys = self.layout, self._key_indexes
         for index in keys:
             if index < len(cells) and _DIGIT.search(str(cells[index])):
                 return False
@@ -238,7 +241,7 @@ class HeaderTracker:
         has_fields = len(other.indexes) > 1 or repeats_name or any(other.markings)
         is_apart = follows_gap and not self._is_double_spaced
         if is_header := has_fields and (is_apart or repeats_roles):
-            self.layout, self._has_record = other, False
+            self._set_layout(other)
         return bool(is_header)
 
 

@@ -8,6 +8,7 @@ from itertools import count, product, starmap
 from unicodedata import normalize
 
 import msgspec
+from xxhash import xxh3_128_digest
 
 from fedanswer.common.protocol.document import (
     FINGERPRINT_BYTES,
@@ -162,12 +163,11 @@ class IdRegistry:
 
     def add_occurrence(self, key: object, value: int | str = 0) -> tuple[int, int | str]:
         """Return how often `key` has occurred, and the `value` of its first occurrence."""
-        cursor = self._connection.execute(
-            "INSERT INTO ids VALUES (?, 1, ?) "
-            "ON CONFLICT (key) DO UPDATE SET count = count + 1 RETURNING count, value",
-            (_hash_key(key), value),
-        )
-        return cursor.fetchone()  # type: ignore[no-any-return]
+        execute, digest = self._connection.execute, xxh3_128_digest(msgspec.json.encode(key))
+        if execute("INSERT OR IGNORE INTO ids VALUES (?, 1, ?)", (digest, value)).rowcount:
+            return 1, value
+        query = "UPDATE ids SET count = count + 1 WHERE key = ? RETURNING count, value"
+        return execute(query, (digest,)).fetchone()  # type: ignore[no-any-return]
 
     def may_share_marking(self, document: Document) -> bool:
         """Return whether `combine_markings` must see `document`. Few records are marked."""
@@ -204,7 +204,3 @@ class IdRegistry:
 
     def close(self) -> None:
         self._connection.close()
-
-
-def _hash_key(key: object) -> bytes:
-    return hashlib.sha256(msgspec.json.encode(key)).digest()[:16]

@@ -44,6 +44,7 @@ _PRINT_WORDS = (
     r"page|of|printed|generated|exported|dated|on|at|[ap]m|jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?"
     r"|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?"
 )
+_PRINT_LABEL = re.compile(rf"(?=[a-z]{{2}})(?:{_PRINT_WORDS})(?![a-z])", re.I)
 _PRINT_DETAILS = re.compile(rf"(?<![a-z])(?:{_PRINT_WORDS})(?![a-z])|[\W\d_]", re.I)
 # The words that may accompany a marking in a name or a line that says nothing else.
 _QUALIFIERS = re.compile(
@@ -216,8 +217,8 @@ def is_restricting_legend(text: str) -> bool:
 
 def is_print_detail(text: str) -> bool:
     """Return whether `text` is only a page number or a date of printing, with its label."""
-    is_labelled = text[:1].isalpha() and text[-1:].isalnum() and len(text) <= MAX_LEGEND_LENGTH
-    if not (is_labelled and _PRINT_DETAILS.match(text)):
+    is_labelled = len(text) <= MAX_LEGEND_LENGTH and _PRINT_LABEL.match(text)
+    if not (is_labelled and text[-1].isalnum()):
         return False
     return not _PRINT_DETAILS.sub("", text) and any(map(str.isdigit, text))
 

@@ -165,10 +165,9 @@ def _build_row_document(source: Source, columns: RowLayout, cells: Sequence[obje
     keeps_text = _check_placeholders(columns, cells)
     values = layout.select_fields(cells, unread_names)
     document = build_document(values, options, None if columns.is_keyed else "row")
-    extras: dict[str, Any] = {
-        name: _read_attribute(source, name, str(columns.header[index]), cells[index])
-        for name, index in columns.attributes.items()
-    }
+    extras: dict[str, Any] = {}
+    for name, index in columns.attributes.items():
+        extras[name] = _read_attribute(source, name, str(columns.header[index]), cells[index])
     if any(extras.values()):
         extras["party_location"] = _locate_party(layout, values, extras.get("role"))
     if columns.fields:

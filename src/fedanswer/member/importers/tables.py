@@ -175,7 +175,7 @@ def _read_legend(layout: Layout, row: Cells) -> Marking:
     values = {i: text for i, cell in enumerate(row) if cell and (text := str(cell).strip())}
     text_indexes = layout.indexes.get("text", ())
     if len(values) > 1:
-        key_indexes = [*layout.indexes.get("id", ()), *layout.indexes.get("created_at", ())]
+        key_indexes = layout.key_indexes
         has_fields = any(index in values for index in (*key_indexes, *text_indexes, *layout.labels))
         keys = [values.get(index, "") for index in (key_indexes if has_fields else values)]
         if any(" " in key and is_restricting_legend(key) for key in keys):
@@ -192,7 +192,7 @@ def _is_plain_record(layout: Layout, row: Cells) -> bool:
     indexes, has_key = layout.indexes, False
     if len(row) < len(layout.names) or "text" not in indexes:
         return False
-    for index in (*indexes.get("id", ()), *indexes.get("created_at", ())):
+    for index in layout.key_indexes:
         key = str(row[index] or "").strip()
         if " " in key and is_restricting_legend(key):
             return False
@@ -269,6 +269,7 @@ def _read_records(
         names, header = _trim_cells(header), ()
         group_values = dict.fromkeys(_list_group_indexes(names))
         group = None if group_values else _MarkedGroup(source, layout)
+        group = group if group and group.is_possible else None
         unnamed_indexes, tracker = layout.list_unnamed_indexes(), HeaderTracker(layout, column_map)
         for row_number, row in remaining_rows:
             if isinstance(row, InputError):
@@ -288,8 +289,9 @@ def _read_records(
                     cells += row[len(cells) : len(layout.names)]
                     if group_values:
                         _fill_group_cells(cells, group_values)
-                    _check_width(source, columns, cells, isinstance(row, PartialRow))
-                    cells += [None] * (len(layout.names) - len(cells))
+                    if (is_partial := type(row) is PartialRow) or len(cells) != len(layout.names):
+                        _check_width(source, columns, cells, is_partial)
+                        cells += [None] * (len(layout.names) - len(cells))
                     if group:
                         group.fill_markings(cells)
                     change = _convert_row(source, columns, cells)
@@ -325,7 +327,8 @@ class _MarkedGroup:
         self._first_index = next((i for i, name in enumerate(layout.names) if name), 0)
         self._first_row: list[object] = []
 
-    def __bool__(self) -> bool:
+    @property
+    def is_possible(self) -> bool:
         return bool(self._indexes) and self._first_index not in self._indexes
 
     def is_continued(self, cells: list[object]) -> bool:
