@@ -27,7 +27,8 @@ The price is in the last three rows. Slightly above capacity, answers take 0.4 s
 ## The slowest tenth
 
 In the [third national run](national-runs.md), one to three silo machines were always behind, and first answers waited 430 to 665 ms beyond the quorum. Those are 3 to 8% of the roster, far more than the 0.5% of `nearly_all_replied`.
-Once the awaited silos are at most 10%, by count and by size, the grace period now counts from the send. That also covers one leaf that has not reported. A supplement adds the others.
+Once the awaited silos are at most 10%, by count and by size, the wait now ends 310 ms after the queries' tick began. That also covers one leaf that has not reported. A supplement adds the others.
 
 **A replay did not show a gain.** It stopped a twelfth of the silos for 0.15 to 0.5 s at a time, at 90 queries/s. The wait beyond the quorum had a p99 of 146 ms without the rule and 145 with it, in one run each.
 A stopped silo is silent, which the older rule already detects. The new one bounds the wait for silos that acknowledge and then lag, which the replay cannot produce.
+In the fourth national run, with a limit of 250 ms after the send, that wait had a p50 of 63 ms and a p99 of 192. Many other changes came between the two runs. That limit then set the median, and was lowered to 210 ms.

@@ -91,9 +91,9 @@ def test_delay_of_a_leaf_is_neither_a_silence_nor_lag_of_its_silos():
     ("pending_count", "last_size", "expected_limit"),
     [
         (5, 1, (0.16, "nearly_all_replied")),
-        (6, 1, (0.25, "grace_period")),
-        (1, 200, (0.25, "grace_period")),
-        (100, 1, (0.25, "grace_period")),
+        (6, 1, (0.26, "grace_period")),
+        (1, 200, (0.26, "grace_period")),
+        (100, 1, (0.26, "grace_period")),
         (101, 1, (0.35, "grace_period")),
         (1, 20_000, (0.35, "grace_period")),
     ],
@@ -105,10 +105,12 @@ def test_wait_is_short_once_nearly_all_have_replied_by_count_and_by_size(
     collector.record_responses(np.arange(1000), np.zeros(1000), np.full(1000, 0.04), 0.04)
     replied = np.arange(1000 - pending_count)
     collector.record_replies(replied, np.ones((len(replied), 2), np.uint8), 0.1)
-    assert [collector.get_wait_limit(now_s) for now_s in (0.1, 0.15)] == [expected_limit] * 2
+    assert [collector.get_wait_limit(now_s) for now_s in (0.1, 0.15)] == [
+        (pytest.approx(expected_limit[0]), expected_limit[1])
+    ] * 2
 
 
-@pytest.mark.parametrize(("silo_count", "expected_limit_s"), [(250, 1.15), (1000, 0.43)])
+@pytest.mark.parametrize(("silo_count", "expected_limit_s"), [(250, 1.15), (1000, 0.42)])
 def test_large_roster_waits_briefly_for_its_slowest_tenth(silo_count, expected_limit_s):
     replied = np.arange(silo_count - 20)  # The others' leaf has not reported.
     collector = start_batch(SiloMonitor(silo_count), sizes=[1] * silo_count, forwarded_count=0)

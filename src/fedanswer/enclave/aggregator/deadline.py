@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.common.protocol.answer import DeadlineRule, Outcome
-from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER, Indexes, Mask, Roster
+from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER, Indexes, Mask, Roster, get_tick_s
 
 INITIAL_ROUND_TRIP_S = 0.1
 MAX_SAMPLE_EXCESS_S = 0.1  # Over the estimate, so that a pause is not taken for distance.
@@ -19,8 +19,8 @@ TIMELY_CREDIT = 0.25  # For a timely batch, or 1 for each second since the last 
 LAGGING_GRACE_S = 0.01  # So a silo that has caught up is rarely missed while its score falls.
 # Nearly all have replied once the awaited silos are at most these shares of those that were asked.
 MAX_AWAITED_COUNT_SHARE, MAX_AWAITED_SIZE_SHARE = 0.005, 0.001
-# A large roster always has slow machines. Its grace period counts from the send, once the awaited
-# silos are at most this share of those that were asked, by count and by size.
+# A large roster always has slow machines. Once the awaited silos are at most this share, by count
+# and by size, the grace period and the margin count from the start of the queries' tick.
 MAX_SLOW_SHARE = 0.1
 LEAF_FAILOVER_S = 0.5  # Beyond the grace period, for silos whose leaf has not reported.
 
@@ -30,6 +30,11 @@ Times = NDArray[np.float64]
 
 def _create_table(*outcomes: Outcome) -> Mask:
     return np.isin(np.arange(256), outcomes)
+
+
+def _view_rows(outcomes: Outcomes) -> NDArray[np.void]:
+    """numpy copies an opaque row several times faster than its few bytes."""
+    return np.ndarray(len(outcomes), f"V{outcomes.shape[1]}", np.ascontiguousarray(outcomes))
 
 
 _CONTRIBUTED = Outcome.CONTRIBUTED.value  # numpy would widen the array for an enumeration.
@@ -122,7 +127,7 @@ class Collector:
         excludes_exhausted: Mask,
         sent_at_s: float,
     ) -> None:
-        self.is_pending: Mask = absences == Outcome.TIMEOUT
+        self.is_pending: Mask = absences == Outcome.TIMEOUT.value
         self.pending_count = self._asked_count = int(np.count_nonzero(self.is_pending))
         self.has_replied, self.has_responded, self._is_judged = np.zeros((3, roster.count), bool)
         self.responded_count = 0
@@ -176,17 +181,19 @@ class Collector:
 
     def record_replies(self, silos: Indexes, outcomes: Outcomes, now_s: float) -> None:
         """Record the untrusted `outcomes`, by silo and query, of pending `silos`."""
-        is_timely = ~(self._is_judged[silos] | _IS_SHED[outcomes[:, 0]])
-        self.monitor.record_timely_batch(silos[is_timely], now_s)
-        self._outcomes[silos], self.is_pending[silos] = outcomes, False
+        is_late, is_partial = self._is_judged.take(silos), np.zeros(len(silos), np.bool_)
+        is_partial[np.flatnonzero(outcomes != _CONTRIBUTED) // outcomes.shape[1]] = True
+        if len(partial := is_partial.nonzero()[0]):
+            is_late[partial] |= _IS_SHED[outcomes[partial, 0]]
+        self.monitor.record_timely_batch(silos[~is_late], now_s)
+        _view_rows(self._outcomes)[silos], self.is_pending[silos] = _view_rows(outcomes), False
         self.has_replied[silos] = True
         self.pending_count -= len(silos)
-        self._replied_size += self._sizes[silos].sum()
+        self._replied_size += self._sizes.take(silos).sum()
         self._reply_count += len(silos)
-        if (outcomes == _CONTRIBUTED).all():
-            self._full_count += len(silos)
-        else:
-            self._count_outcomes(silos, outcomes)
+        self._full_count += len(silos) - len(partial)
+        if len(partial):
+            self._count_outcomes(silos[partial], outcomes[partial])
         if not self.has_quorum and self.served_count >= self._quorum:
             self.has_quorum, self.quorum_at_s = True, now_s
         # Otherwise thousands of small silos would make the few large ones late.
@@ -246,7 +253,8 @@ class Collector:
         size_share = self._sizes[awaited].sum() / max(self._asked_size, 1)
         if len(self._sizes) > MAX_SMALL_ROSTER and max(count_share, size_share) <= MAX_SLOW_SHARE:
             self._most_at_s = min(self._most_at_s, now_s)
-            limit_s = max(self._sent_at_s + grace_s, self._most_at_s + self._margin_s / 2)
+            limit_s = self._sent_at_s - get_tick_s(len(self._sizes)) + grace_s + self._margin_s
+            limit_s = max(limit_s, self._most_at_s + self._margin_s / 3)
             limits.append((limit_s, "grace_period"))
         if count_share <= MAX_AWAITED_COUNT_SHARE and size_share <= MAX_AWAITED_SIZE_SHARE:
             self._nearly_all_at_s = min(self._nearly_all_at_s, now_s)
@@ -254,17 +262,24 @@ class Collector:
         return min(limits)
 
     def judge_silos(self, now_s: float, read_until_s: float) -> tuple[bool, float]:
-        """Return whether any silo was found late, and when the next can be.
+        """Return whether any awaited silo was found late, and when to judge the others.
 
         Every report before `read_until_s` is recorded.
         """
         if max(now_s, read_until_s) < self._late_from_s:
             return False, self._late_from_s
-        silos = self._list_unjudged(self.is_pending)
+        if not len(silos := self._list_unjudged(self.is_pending)):
+            return False, math.inf
         due_at_s = self._late_from_s + self.forwarded_at_s[silos] - self._first_forwarded_at_s
         is_late = due_at_s <= read_until_s
-        self._record_late_silos(silos[is_late], now_s)
-        return bool(is_late.any()), float(due_at_s[~is_late].min(initial=math.inf))
+        late, due_at_s = silos[is_late], due_at_s[~is_late]
+        was_awaited = bool(len(late) and self.monitor.get_keeping_up()[late].any())
+        self._record_late_silos(late, now_s)
+        if not len(due_at_s):
+            return was_awaited, math.inf
+        # On a large roster, each leaf's silos would cost a further update.
+        is_large = len(self._sizes) > MAX_SMALL_ROSTER
+        return was_awaited, float(due_at_s.max() if is_large else due_at_s.min())
 
     def record_first_answer(self, now_s: float) -> bool:
         """Return whether it gave up an awaited silo."""
