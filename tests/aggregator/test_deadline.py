@@ -155,7 +155,9 @@ def test_silo_that_is_not_awaited_is_judged_once_and_before_it_replies():
     create_collector(monitor).record_first_answer(0.1)
     for _ in range(2):
         collector = create_collector(monitor)
-        assert [collector.judge_silos(0.1, 0.1)[0] for _ in range(2)] == [True, False]
+        score = monitor._lag_scores[2]
+        assert [collector.judge_silos(0.1, 0.1)[0] for _ in range(2)] == [False, False]
+        assert monitor._lag_scores[2] == score + 1
     record_acknowledgment(collector, 2, 0.2)
     assert monitor.get_keeping_up().tolist() == [True, True, False]
 

@@ -8,7 +8,7 @@ from benchmarks.reply_records import create_table
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.cells import get_subject_capacity
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.findings import LateFindings, get_findings_capacity
+from fedanswer.common.protocol.findings import MAX_EXCERPTS, LateFindings, get_findings_capacity
 from fedanswer.common.protocol.grades import Grade
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import Query, Subject
@@ -68,7 +68,8 @@ def test_any_late_replies_add_their_members_and_remove_nothing(query, max_byte, 
     stored = [each for each in first.citations if each.no_excerpt_reason != "citation_limit"]
     references = {(each.silo, each.reference) for each in second.citations}
     assert {(each.silo, each.reference) for each in stored} <= references
-    assert {c.excerpt for c in first.citations} <= {None, *(c.excerpt for c in second.citations)}
+    counts = [sum(bool(each.excerpt) for each in answer.citations) for answer in (first, second)]
+    assert counts[0] <= counts[1] <= MAX_EXCERPTS
     for name in ("contributed", "missed_deadline", "not_searched", "stale_silos"):
         if name != "not_searched" or query.subjects:
             assert getattr(second, name) == getattr(whole, name)
@@ -94,6 +95,17 @@ def test_late_citations_follow_their_grade_and_share_an_equal_excerpt():
         ("bank-4", "late possible", None),
     ]
     assert (second.matches, second.citations) == (whole.matches, whole.citations)
+
+
+def test_late_members_first_excerpt_displaces_another_members_third():
+    replies = Replies(LOOKUP, 5)
+    for silo in range(5):
+        replies.add_subject(silo, 0, count=3)
+        for slot in range(3):
+            replies.add_passage(silo, [0], f"record {slot} of {silo}")
+    _, second, whole = compose_replies(replies, [4])
+    assert second.citations == whole.citations
+    assert sum(bool(each.excerpt) for each in second.citations) == MAX_EXCERPTS
 
 
 def test_finding_reference_names_the_search_that_its_silo_logged():

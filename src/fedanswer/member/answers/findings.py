@@ -1,6 +1,5 @@
 """Records of formats 2 to 6. A change to what they expand to needs a new format version (P2)."""
 
-import re
 from dataclasses import replace
 from functools import cache, cached_property, lru_cache
 from itertools import chain as chain_items
@@ -12,7 +11,7 @@ from msgspec import UNSET, UnsetType
 
 from fedanswer.common.protocol.answer import Answer, Citation, Match, NoExcerptReason
 from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.findings import NO_EXCERPT, Details, decompress_details
+from fedanswer.common.protocol.findings import Details, decompress_details
 from fedanswer.common.protocol.grades import (
     ATTRIBUTE_MASK,
     DISPOSITION_SHIFT,
@@ -33,7 +32,7 @@ from fedanswer.member.answers.citations import (
     read_citations,
 )
 from fedanswer.member.answers.grade_columns import select_items, unpack_column
-from fedanswer.member.answers.late_findings import merge_late_findings
+from fedanswer.member.answers.late_findings import EXCERPT_INDEX, merge_late_findings
 from fedanswer.member.answers.matches import list_matches
 from fedanswer.member.answers.notices import list_flagged_silos, list_notices
 from fedanswer.member.answers.wording import write_text
@@ -45,7 +44,6 @@ _FLAG_VALUES = (
     [ROLES[flags >> ROLE_SHIFT & ATTRIBUTE_MASK] for flags in range(256)],
     [DISPOSITIONS[flags >> DISPOSITION_SHIFT & ATTRIBUTE_MASK] for flags in range(256)],
 )
-_EXCERPT_INDEX = re.compile(b"[^%c]" % NO_EXCERPT)
 _NO_EXCERPT_REASONS: dict[int, NoExcerptReason] = {
     PassageKind.PADDING: "citation_limit",
     PassageKind.EXCERPT: "excerpt_limit",
@@ -191,7 +189,7 @@ def _list_citations(columns: CitationColumns, texts: list[str], policy: Policy) 
     excerpts: list[str | None] = [None] * len(columns.silos)
     originals: list[int | None] = [None] * len(columns.silos)
     reasons = list(map(_NO_EXCERPT_REASONS.get, columns.kinds))
-    for match in _EXCERPT_INDEX.finditer(columns.excerpts):
+    for match in EXCERPT_INDEX.finditer(columns.excerpts):
         if (excerpt := columns.excerpts[row := match.start()]) >= len(texts):
             continue  # It did not fit in the record.
         if (first_row := columns.excerpts.index(excerpt)) == row:

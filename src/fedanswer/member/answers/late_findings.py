@@ -1,11 +1,15 @@
 """Merges `AnswerRecord.late` into the first answer's findings. Python runs only for late silos."""
 
+import re
+from collections import Counter
+
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.findings import (
     CITATION_HEADER,
     HAS_SUBJECT_FLAG,
     IS_MATCH_FLAG,
+    MAX_EXCERPTS,
     NO_EXCERPT,
     Details,
     Findings,
@@ -15,6 +19,7 @@ from fedanswer.common.protocol.findings import (
 )
 from fedanswer.common.protocol.requests import AnswerRecord
 
+EXCERPT_INDEX = re.compile(b"[^%c]" % NO_EXCERPT)
 _FLAGS_OFFSET, _EXCERPT_OFFSET = CITATION_HEADER.size - 3, CITATION_HEADER.size - 2
 _SILO_BYTES, _GRADE_BITS, _SLOT_BITS = 2, 2, 4
 _TIERS = bytes(bool(each & IS_MATCH_FLAG) + bool(each & HAS_SUBJECT_FLAG) for each in range(256))
@@ -29,7 +34,7 @@ def get_query_id(record: AnswerRecord, silo: int) -> bytes:
 def merge_late_findings(record: AnswerRecord, late: LateFindings) -> tuple[Findings, Details]:
     """Return the findings of all silos, and what replaces their `compressed_details`.
 
-    A late silo's citations follow the others of their grade.
+    A late silo's citations follow the others of their grade. Its excerpts can displace others.
     """
     first, silo_count = record.findings, len(record.outcomes)
     details, late_details = decompress_details(first), decompress_details(late.findings)
@@ -46,6 +51,9 @@ def merge_late_findings(record: AnswerRecord, late: LateFindings) -> tuple[Findi
         row[:_SILO_BYTES] = silo.to_bytes(_SILO_BYTES, "little")
         offset = size * sum(map(tiers.count, range(_TIERS[row[_FLAGS_OFFSET]], max(_TIERS) + 1)))
         rows[offset:offset] = row
+    if len(texts) > MAX_EXCERPTS:
+        kept = [texts[index] for index in _rank_excerpts(rows, size)[:MAX_EXCERPTS]]
+        rows, texts = _renumber_excerpts(rows, size, texts, kept), kept
     slots = packed.first_slots or bytes(-(-silo_count // 2) * bool(late_packed.first_slots))
     citations = PackedCitations(
         bytes(rows),
@@ -58,9 +66,24 @@ def merge_late_findings(record: AnswerRecord, late: LateFindings) -> tuple[Findi
     return findings, Details([], details.subjects + subjects, texts)
 
 
-def _renumber_excerpts(rows: bytes, size: int, own: list[str], texts: list[str]) -> bytearray:
-    """Return `rows`, whose excerpts index `own`, with indexes of `texts`."""
-    table, result = bytes(map(texts.index, own)).ljust(256, bytes([NO_EXCERPT])), bytearray(rows)
+def _rank_excerpts(rows: bytearray, size: int) -> list[int]:
+    """Return the excerpts' indexes by tier, and each member's first before any second."""
+    keys: dict[int, tuple[int, int]] = {}
+    counts = Counter[bytes]()
+    for match in EXCERPT_INDEX.finditer(rows[_EXCERPT_OFFSET::size]):
+        row = bytes(rows[match.start() * size : match.end() * size])
+        if row[_EXCERPT_OFFSET] not in keys:
+            keys[row[_EXCERPT_OFFSET]] = -_TIERS[row[_FLAGS_OFFSET]], counts[row[:_SILO_BYTES]]
+            counts[row[:_SILO_BYTES]] += 1
+    return sorted(keys, key=keys.__getitem__)
+
+
+def _renumber_excerpts(
+    rows: bytes | bytearray, size: int, own: list[str], texts: list[str]
+) -> bytearray:
+    """Return `rows`, whose excerpts index `own`, with indexes of those that `texts` has."""
+    indexes = bytes([texts.index(text) if text in texts else NO_EXCERPT for text in own])
+    table, result = indexes.ljust(256, bytes([NO_EXCERPT])), bytearray(rows)
     if rows:
         result[_EXCERPT_OFFSET::size] = rows[_EXCERPT_OFFSET::size].translate(table)
     return result
