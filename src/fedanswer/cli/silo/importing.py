@@ -28,11 +28,7 @@ from fedanswer.cli.silo.output import open_output, print_json
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Restriction
 from fedanswer.common.protocol.sources import SourceMode, SourceSettings
-from fedanswer.member.importers import (
-    RejectedRow,
-    get_total_bytes,
-)
-from fedanswer.member.importers.files import list_files, read_files
+from fedanswer.member import importers
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.admin.messages import IncompleteImportError
 from fedanswer.member.spreadsheets import create_csv_writer
@@ -57,9 +53,11 @@ class _RejectionReport:
         self.row_count = 0
         self._notice_counts: Counter[str] = Counter()
         file = resources.enter_context(open_output(path)) if path else None
-        self._write_row = create_csv_writer(file, RejectedRow.__struct_fields__) if file else None
+        self._write_row = (
+            create_csv_writer(file, importers.RejectedRow.__struct_fields__) if file else None
+        )
 
-    def add_row(self, row: RejectedRow) -> None:
+    def add_row(self, row: "importers.RejectedRow") -> None:
         self.row_count += 1
         if self._write_row:
             self._write_row(msgspec.structs.astuple(row))
@@ -79,7 +77,7 @@ class _RejectionReport:
         )
         self._add_notice("withheld_parties", message, "More records have only withheld parties")
 
-    def add_file_notice(self, notice: RejectedRow) -> None:
+    def add_file_notice(self, notice: "importers.RejectedRow") -> None:
         self._add_notice(notice.code, str(notice), f"More files have the notice {notice.code}")
 
     def _add_notice(self, code: str, message: str, overflow_message: str) -> None:
@@ -124,7 +122,7 @@ def _can_compare(admin: SiloAdmin) -> bool:
 def _check_rows(rows: Iterable[object], report: _RejectionReport) -> dict[str, int]:
     valid_count = 0
     for row in rows:
-        if isinstance(row, RejectedRow):
+        if isinstance(row, importers.RejectedRow):
             report.add_row(row)
         else:
             valid_count += not isinstance(row, Restriction)
@@ -182,7 +180,10 @@ def import_files(
     uses_silo, refusal = not dry_run or _can_compare(admin), None
     if source is not None:
         options = admin.get_reader_options(source).override_with(options) if uses_silo else options
-    with _show_progress(get_total_bytes(files)) as report_progress, ExitStack() as resources:
+    with (
+        _show_progress(importers.get_total_bytes(files)) as report_progress,
+        ExitStack() as resources,
+    ):
         rejections = _RejectionReport(resources, report)
         if uses_silo:
             try:
@@ -204,6 +205,8 @@ def import_files(
                 counts, refusal = error.counts._asdict(), error
             counts = _summarize_prediction(counts) if dry_run else counts
         else:
+            from fedanswer.member.importers.files import list_files, read_files
+
             rows = read_files(
                 list_files(files), options, report_progress, rejections.add_file_notice
             )

@@ -22,10 +22,6 @@ from fedanswer.cli.silo.file_options import (
 from fedanswer.cli.silo.options import ConfigPath
 from fedanswer.common.config import read_config
 from fedanswer.common.protocol.document import Document
-from fedanswer.member.importers import (
-    RejectedRow,
-    read_documents,
-)
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.spreadsheets import escape_for_terminal
@@ -74,6 +70,7 @@ def preview_files(
     rejected.
     """
     from fedanswer.member.disclosure import disclose_document
+    from fedanswer.member.importers import RejectedRow, read_documents
 
     settings = read_config(config, SiloConfig).disclosure
     mode, rules, excluded_types = settings.mode, settings.rules, settings.excluded_types

@@ -14,7 +14,6 @@ from fedanswer.common.config import read_config
 from fedanswer.member.silo.admin.client import SiloAdmin
 from fedanswer.member.silo.admin.control_changes import is_silo_running
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.release.log import Release
 from fedanswer.member.spreadsheets import create_csv_writer, escape_for_terminal
 
 Day = Annotated[datetime | None, typer.Option(formats=["%Y-%m-%d"], help="A UTC day, included.")]
@@ -58,6 +57,7 @@ def export_release_log(
     Exits with 1 if a record of those days is missing or damaged, or the document is unknown.
     """
     from fedanswer.member.silo.admin.release_report import report_releases
+    from fedanswer.member.silo.release.log import Release
 
     start_s = since.replace(tzinfo=UTC).timestamp() if since else -math.inf
     end_s = until.replace(tzinfo=UTC).timestamp() if until else math.inf

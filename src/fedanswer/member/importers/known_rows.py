@@ -1,21 +1,22 @@
-"""The hashes of the unconverted rows whose documents a silo already has (journal/sources.md)."""
+"""The hashes of the unconverted rows whose documents a silo already has (journal/sources.md).
+
+Only a snapshot loads numpy, which would add a seventh to a short import's command.
+"""
 
 import sys
 from collections.abc import Iterable
 from functools import cache
-from importlib.metadata import version
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 from xxhash import xxh3_64
 
 from fedanswer.common.errors import FedanswerError
 
-Array = np.typing.NDArray[Any]
+Array = Any  # Of numpy.
 
-HASH_DTYPE = np.dtype([("prefix", "<u8"), ("suffix", "<u8")])
-KNOWN_ROW_DTYPE = np.dtype([*HASH_DTYPE.descr, ("is_restricted", "?")])
+HASH_DTYPE = [("prefix", "<u8"), ("suffix", "<u8")]
+KNOWN_ROW_DTYPE = [*HASH_DTYPE, ("is_restricted", "?")]
 UNKNOWN = -1
 FULL_READ_REQUIRED = "full_read_required"
 
@@ -31,6 +32,8 @@ _CONVERSION_MODULES = (
 @cache
 def compute_release_digest() -> int:
     """Return a value that changes with the code that converts a row to its stored form."""
+    from importlib.metadata import version
+
     hasher = xxh3_64(repr((sys.version, version("fedanswer"))).encode())
     for pattern in _CONVERSION_MODULES:
         for path in sorted(_PACKAGE_DIRECTORY.glob(pattern)):
@@ -50,15 +53,13 @@ class KnownRows:
         self.is_enabled = False
         self.skipped_count = 0
         self.restricted_count = 0  # Of the skipped rows.
-        self._set_rows(b"")
+        self._rows: Array = ()
 
     def load_rows(self, parts: Iterable[bytes]) -> None:
         """`parts` hold KNOWN_ROW_DTYPE, by ascending prefix."""
-        self.is_enabled = True
-        self._set_rows(b"".join(parts))
+        import numpy as np
 
-    def _set_rows(self, content: bytes) -> None:
-        self._rows = np.frombuffer(content, KNOWN_ROW_DTYPE)
+        self.is_enabled, self._rows = True, np.frombuffer(b"".join(parts), KNOWN_ROW_DTYPE)
         self._prefixes = self._rows["prefix"].copy()
         self._is_skipped = np.zeros(len(self._rows), np.bool_)
 
@@ -67,6 +68,8 @@ class KnownRows:
 
     def find_rows(self, hashes: list[bytes]) -> Array:
         """Return the index of each of `hashes`, or UNKNOWN."""
+        import numpy as np
+
         indexes = np.full(len(hashes), UNKNOWN)
         if len(self._rows):
             rows = np.frombuffer(b"".join(hashes), HASH_DTYPE)
@@ -85,4 +88,8 @@ class KnownRows:
 
     def encode_skipped_rows(self) -> tuple[bytes, int]:
         """Return one bit for each row, and `skipped_count`, which includes repetitions."""
+        if not self.is_enabled:
+            return b"", 0
+        import numpy as np
+
         return np.packbits(self._is_skipped).tobytes(), self.skipped_count

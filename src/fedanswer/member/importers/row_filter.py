@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, repeat
 from typing import Any, Generic, NamedTuple, TypeVar
 
-import numpy as np
 from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from fedanswer.member.importers.dates import find_default_date
@@ -103,6 +102,8 @@ class RowFilter(Generic[T]):
 
     def _select_rows(self, blocks: Iterable[Block[T]]) -> Iterator[tuple[_Selection[T], int]]:
         """Yield each block's selection, and the bytes of its kept rows."""
+        import numpy as np
+
         known_rows = self._source.known_rows
         assert known_rows is not None
         for content, offsets, select_rows in blocks:
@@ -141,6 +142,8 @@ def split_records(
     If `has_quotes`, a record ends at a line break after an even number of them. A parser may
     disagree, so it must check that it reads the same lines as one record.
     """
+    import numpy as np
+
     remainder: list[str] = []
     for group in chain(_group_lines(lines), [[]]):
         if not (block := remainder + group):

@@ -26,9 +26,9 @@ from fedanswer.member.ingest.planning import BatchPlan
 from fedanswer.member.ingest.tracker import ImportTracker
 
 DIRECTORY_NAME = "row-cache"
-_ENTRY_DTYPE = np.dtype([*HASH_DTYPE.descr, ("digest", "<u8"), ("reference", "<u4", 3)])
+_ENTRY_DTYPE = np.dtype([*HASH_DTYPE, ("digest", "<u8"), ("reference", "<u4", 3)])
 _RAW_DTYPE = np.dtype((np.void, _ENTRY_DTYPE.itemsize))
-_NO_HASH = bytes(HASH_DTYPE.itemsize)
+_NO_HASH = bytes(np.dtype(HASH_DTYPE).itemsize)
 _CHECKSUM_BYTES = 8
 
 
@@ -63,7 +63,7 @@ class RowCache:
     def add_plan(self, changes: Sequence[Document], plan: BatchPlan) -> None:
         """Thread-safe. A change may be planned several times."""
         hashes = b"".join(item or _NO_HASH for item in map(attrgetter("row_hash"), changes))
-        if len(hashes) != len(changes) * HASH_DTYPE.itemsize:
+        if len(hashes) != len(changes) * len(_NO_HASH):
             raise ProtocolError("malformed_message", "A document's row_hash has a wrong size")
         entries, rows = np.empty(len(changes), _ENTRY_DTYPE), np.frombuffer(hashes, HASH_DTYPE)
         entries["prefix"], entries["suffix"] = rows["prefix"], rows["suffix"]
