@@ -4,6 +4,8 @@ import math
 import time
 from collections.abc import Callable
 
+import numpy as np
+
 from fedanswer.common.attestation.enclave import VerifiedEnclave
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
@@ -215,7 +217,10 @@ class Root:
         for batch in list(self.batches.values()):
             collector = batch.collector
             is_short = bool(batch.short_queries or not collector.has_quorum)
-            if not (batch.is_lost.any() or (is_short and batch.is_unreached.any())):
+            is_due = batch.is_lost
+            if is_short:
+                is_due = is_due | batch.is_unreached & self.silos.get_connected(batch.roster)
+            if not np.count_nonzero(is_due):
                 continue
             batch.record_reports()
             is_lost = batch.is_lost & collector.is_pending
@@ -297,5 +302,7 @@ class Root:
             self._schedule_update(batch, due_at_s, now_s)
         batch.wake_short_queries()
         for other in list(self.batches.values()) if has_late_silos else ():
-            if other.id in self.batches and not other.is_answerable.is_set():
+            # Without a quorum no wait ends, and unrecorded reports have their own timer.
+            is_waiting = other.collector.has_quorum and not other.is_answerable.is_set()
+            if is_waiting and other.id in self.batches:
                 self._update_batch(other)
