@@ -27,12 +27,13 @@ from tests.answers.test_batches import QUERIES
 LOOKUP = Query(subjects=[Subject(identifiers=["4155550134"])])
 
 
-def compose_answers(query, batch, table, outcomes, silos, query_id=QUERY_ID):
+def compose_answers(query, batch, table, outcomes, silos, query_id=QUERY_ID, quoted=()):
     """Return the first answer without `silos`, the second one, and that of all replies."""
     silos, earlier, totals = np.array(silos), outcomes.copy(), {}
     earlier[silos], arguments = Outcome.TIMEOUT, ([query], batch, table)
-    first = save_findings(query, *compose_findings(*arguments, earlier, False, {}, totals), earlier)
-    [late] = compose_late_findings(*arguments, outcomes, False, {}, totals, silos)
+    options = False, {0: quoted} if quoted else {}, totals
+    first = save_findings(query, *compose_findings(*arguments, earlier, *options), earlier)
+    [late] = compose_late_findings(*arguments, outcomes, *options, silos)
     encoded = msgspec.Raw(encode_message(LateFindings(silos.tolist(), query_id, late)))
     supplement = Supplement("i" * 80, "nearly_all_replied", outcomes[silos].tobytes(), encoded)
     has_pattern = bool(query.pattern) and not query.is_ranking_only
@@ -106,6 +107,15 @@ def test_late_members_first_excerpt_displaces_another_members_third():
     _, second, whole = compose_replies(replies, [4])
     assert second.citations == whole.citations
     assert sum(bool(each.excerpt) for each in second.citations) == MAX_EXCERPTS
+
+
+def test_only_the_requested_late_member_is_quoted():
+    replies = Replies(LOOKUP, 5)
+    for silo in range(5):
+        replies.add_subject(silo, 0)
+        replies.add_passage(silo, [0], f"record of {silo}")
+    _, second, _ = compose_replies(replies, [2, 4], quoted=[1, 4])
+    assert [each.silo for each in second.citations if each.excerpt] == ["bank-1", "bank-4"]
 
 
 def test_finding_reference_names_the_search_that_its_silo_logged():

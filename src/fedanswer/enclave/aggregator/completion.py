@@ -115,7 +115,10 @@ class Completer:
             by_batch[completion.batch].append(completion)
         try:
             await self._wait_for_fences(list(by_batch), is_first=key is not None)
-            await self._save_answers(by_batch)
+            composed_at_s = await self._save_answers(by_batch)
+            if key and composed_at_s:  # The stages are those of first answers.
+                self._metrics.count_stage("composition", composed_at_s - started_at_s)
+                self._metrics.count_stage("save", time.monotonic() - composed_at_s)
         except Exception as error:
             _refuse_unfinished(group, error)
         self._save_times_s.remove(started_at_s)
@@ -155,7 +158,8 @@ class Completer:
         outcomes[has_replied & is_superseded] = Outcome.SUPERSEDED
         return outcomes
 
-    async def _save_answers(self, by_batch: dict[Batch, list[Completion]]) -> None:
+    async def _save_answers(self, by_batch: dict[Batch, list[Completion]]) -> float | None:
+        """Return when the records were composed, if there are any."""
         started_at_s, tick_s = time.monotonic(), 0.0
         by_second = defaultdict[int, list[_Record]](list)  # A summary has one time.
         for number, (batch, group) in enumerate(by_batch.items()):
@@ -169,15 +173,15 @@ class Completer:
             if len(batch.queries) <= MAX_SMALL_BATCH_QUERIES:
                 tick_s = max(tick_s, compute_composition_tick_s(batch))
         if not by_second:
-            return
+            return None
         if tick_s:
             await asyncio.sleep((started_at_s - time.monotonic()) % tick_s)
-        self._metrics.count_stage("composition", (composed_at_s := time.monotonic()) - started_at_s)
+        composed_at_s = time.monotonic()
         saves = [self._fences.start_append(self._save_records(*each)) for each in by_second.items()]
         results = await asyncio.gather(*saves, return_exceptions=True)
         if failure := next(filter(None, results), None):
             raise failure
-        self._metrics.count_stage("save", time.monotonic() - composed_at_s)
+        return composed_at_s
 
     def _create_records(self, batch: Batch, group: list[Completion]) -> list[_Record]:
         """Set the result of each of `group` that needs no record, and return the others'."""

@@ -20,6 +20,7 @@ from fedanswer.common.protocol.findings import (
 from fedanswer.common.protocol.requests import AnswerRecord
 
 EXCERPT_INDEX = re.compile(b"[^%c]" % NO_EXCERPT)
+_NONZERO_BYTE = re.compile(b"[^\0]")
 _FLAGS_OFFSET, _EXCERPT_OFFSET = CITATION_HEADER.size - 3, CITATION_HEADER.size - 2
 _SILO_BYTES, _GRADE_BITS, _SLOT_BITS = 2, 2, 4
 _TIERS = bytes(bool(each & IS_MATCH_FLAG) + bool(each & HAS_SUBJECT_FLAG) for each in range(256))
@@ -91,11 +92,11 @@ def _renumber_excerpts(
 
 def _insert_cells(cells: bytes, late: bytes, bits: int, silo_count: int, silos: list[int]) -> bytes:
     """Both are tables of [column, silo] with `bits` for each cell. Those of `silos` are zero."""
-    result, remaining = bytearray(cells), int.from_bytes(late, "little")
-    while remaining:  # Each iteration moves the highest bit that is set.
-        cell, bit = divmod(position := remaining.bit_length() - 1, bits)
-        column, silo = divmod(cell, len(silos))
-        offset, shift = divmod(bits * (column * silo_count + silos[silo]) + bit, 8)
-        result[offset] |= 1 << shift
-        remaining ^= 1 << position
+    result, cells_per_byte = bytearray(cells), 8 // bits
+    for match in _NONZERO_BYTE.finditer(late):
+        for index in range(cells_per_byte):
+            if value := match[0][0] >> bits * index & (1 << bits) - 1:
+                column, silo = divmod(match.start() * cells_per_byte + index, len(silos))
+                offset, position = divmod(column * silo_count + silos[silo], cells_per_byte)
+                result[offset] |= value << bits * position
     return bytes(result)
