@@ -6,6 +6,7 @@ The store is in memory. Set the enclave's MALLOC variables (`platform/image.py`)
 
 import argparse
 import asyncio
+import math
 import time
 from collections import Counter
 from pathlib import Path
@@ -66,6 +67,15 @@ def list_grades(saved, chain):
     return {match.silo: match.is_partial for match in expand_answer(saved, chain).matches}
 
 
+async def choose_holders(completer, batch, chain, share):
+    """Return that share of the first query's best members, up to 400 and at least one silo."""
+    batch.set_late_silos([])
+    [saved, *_], _ = await complete_batch(completer, batch, [None] * len(batch.queries))
+    matches = [each for each in expand_answer(saved, chain).matches if not each.is_partial]
+    count = min(math.ceil(share * len(matches)), 400)
+    return [chain.current.member_indexes[each.silo] for each in matches[:count]] or [0]
+
+
 async def run_variants(options):
     recording, chain = read_recording(options.directory), PolicyHistory()
     count = options.silo_count or recording.silo_count
@@ -83,6 +93,8 @@ async def run_variants(options):
     for section in split_table(recording, table, options.batch_size):
         batch, answers = RecordedBatch(section, roster), {"first": [None] * len(section.queries)}
         late_silos = generator.choice(count, options.late_count, replace=False)
+        if options.late_holder_share:
+            late_silos = await choose_holders(completer, batch, chain, options.late_holder_share)
         for name, silos, share in (
             ("first", late_silos, 0),
             ("supplement", [], 1),
@@ -112,6 +124,7 @@ def main():
     parser.add_argument("--silo-count", type=int, help="use only the largest silos")
     parser.add_argument("--batch-size", type=int, default=6)
     parser.add_argument("--late-count", type=int, default=6)
+    parser.add_argument("--late-holder-share", type=float, help="use with --batch-size 1")
     parser.add_argument("--seed", type=int, default=0)
     asyncio.run(run_variants(parser.parse_args()))
 
