@@ -51,6 +51,7 @@ def create_load(cluster: Cluster, consortium: Consortium, options: argparse.Name
         hot_share=options.hot_percent / 100,
         mix=create_mix(consortium, options.narrative_percent),
         stream_seed=options.stream_seed,
+        has_cold_clients=options.cold_clients,
     )
 
 

@@ -33,6 +33,7 @@ def parse_options() -> argparse.Namespace:
     add("--rate", type=float, default=400, help="queries per second")
     add("--duration-s", type=float, default=60, help="of the measurement")
     add("--warmup-s", type=float, default=5, help="before the measurement and its faults")
+    add("--cold-clients", action="store_true", help="ask nothing early, and freeze no objects")
     add("--narrative-percent", type=float, default=5, help="of the questions")
     add("--hot-percent", type=float, default=25, help="of the questions; the others are new")
     add("--client-count", type=int, default=120, help="separate clients")

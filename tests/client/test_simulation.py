@@ -19,6 +19,8 @@ def test_requirements_hold(scenario, seed):
         ("starved", 1001),
         ("burst", 3007),
         ("bulk", 3031),
+        ("bulk", 4576),
+        ("burst", 3239),
         ("burst", 5),
         ("burst", 6),
         ("costly", 17),

@@ -296,3 +296,13 @@ def test_bulk_calls_in_flight_grow_only_while_answers_are_prompt(harness, delay_
         harness.advance_time(round_delay_s)
         harness.answer_attempts(len(harness.attempts))
     assert len(harness.attempts) == expected_count
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_frequent_investigator_has_priority_only_beside_a_backlog(harness, is_bulk):
+    harness.add_calls(4)
+    assert not harness.attempts[-1].call.is_light
+    harness.add_calls(1000, "program", is_bulk=is_bulk)
+    harness.advance_time(0.9)
+    harness.add_calls(5)
+    assert [each.call.is_light for each in list(harness.attempts)[-5:]] == [True] * 5

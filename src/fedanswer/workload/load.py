@@ -78,6 +78,7 @@ class Load:
     process_count: int | None = None  # By default, it follows from `queries_per_s`.
     national: NationalTraffic | None = None
     has_warm_clients: bool = False  # With `national`: each client asks once before the start.
+    has_cold_clients: bool = False  # Without `national`: no early question, and no `gc.freeze`.
 
     @property
     def query_process_count(self) -> int:
@@ -192,7 +193,8 @@ class _Worker:
                 connections = (self._connect_client(stack, p) for p in self._list_profile_paths())
                 clients = await asyncio.gather(*connections)
                 jobs = [self._send_questions(clients, self._generate_arrivals(len(clients)))]
-            gc.freeze()
+            if not self.load.has_cold_clients:
+                gc.freeze()
             for _ in range(2):
                 await asyncio.to_thread(barrier.wait)
             initial_cpu_s = time.process_time()
@@ -242,6 +244,8 @@ class _Worker:
 
     async def _connect_client(self, stack: AsyncExitStack, profile_path: Path) -> AsyncClient:
         client = await stack.enter_async_context(AsyncClient.from_profile(profile_path))
+        if self.load.has_cold_clients:
+            return client
         # A client verifies evidence before its first request, which is not part of the load.
         # Each kind of question loads its tables on first use.
         mix = self.load.mix or create_mix(self.load.consortium)

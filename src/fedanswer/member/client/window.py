@@ -25,6 +25,7 @@ MAX_BULK_DELAY_S, MAX_DELAYED_BULK_COST = 60.0, 4096
 # A backlog is measured this long after a call, and the call waits only while it grows no further.
 BACKLOG_DELAY_S, MIN_BACKLOG_COUNT, MAX_BACKLOG_GROWTH = 1.0, 64, 1 / 16
 LIGHT_COST, LIGHT_COST_PER_S = 3, 2  # The leaky bucket that a light investigator does not fill.
+MAX_LIGHT_PENDING_COUNT = 16  # Behind a backlog, an investigator with no more is light at any rate.
 LIGHT_INVESTIGATOR_COUNT = 4  # All light calls together have the bucket of so many.
 
 
@@ -97,6 +98,7 @@ class CallWindow(Generic[E]):
                 self._backlogs[""] = now_s, self._compute_max_excess_count()
             share = entry.cost / LIGHT_INVESTIGATOR_COUNT
             is_infrequent = self._add_recent_cost(entry.investigator, entry.cost, now_s)
+            is_infrequent |= not is_shedding and self._is_behind_backlog(entry)
             entry.is_infrequent = is_infrequent and self._add_recent_cost("", share, now_s)
             # A member's many clients can each send few calls, and together exceed its allowance.
             has_priority = now_s > self._infrequent_refused_at_s + DEADLINE_S
@@ -194,6 +196,12 @@ class CallWindow(Generic[E]):
             self._size = MAX_WINDOW_SIZE
         elif now_s > self._refused_at_s + BACKOFF_S:
             self._size = max(self._size, MIN_WINDOW_SIZE)
+
+    def _is_behind_backlog(self, entry: E) -> bool:
+        """Whether `entry` is one of a few short calls, behind the client's many others."""
+        is_crowded = self._pending_count + self._used_bulk_slots > MIN_BACKLOG_COUNT
+        has_few_calls = self._pending_counts[entry.investigator] <= MAX_LIGHT_PENDING_COUNT
+        return is_crowded and has_few_calls and entry.cost < LIGHT_COST
 
     def _compute_max_excess_count(self) -> float:
         return self._excess_count + MAX_BACKLOG_GROWTH * self._pending_count
