@@ -49,6 +49,7 @@ async def test_calls_do_not_grow_with_segments_candidates_or_queries(harness, mo
     monkeypatch.setattr(importing, "COMPRESSION_THRESHOLD_BYTES", 0)
     monkeypatch.setattr(merging, "choose_merge", lambda sizes, is_idle: [])
     monkeypatch.setattr(releasing, "MAX_DURATION_S", math.inf)
+    monkeypatch.setattr(releasing, "MIN_SLOW_WRITE_S", math.inf)
     monkeypatch.setattr(releasing, "BACKLOG_INTERVAL_S", -1)
     harness.releaser._inline_budget.admit_work = lambda *_: True
     harness.releaser._inline_budget.estimate_write_s = lambda elapsed_s: elapsed_s

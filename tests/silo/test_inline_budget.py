@@ -119,3 +119,16 @@ def test_run_clock_counts_only_after_a_long_interval(monkeypatch):
         assert clock.tick_count is None
         clock.subtract_stops(0.4, None)
         wait_until(lambda: clock.tick_count is None)
+
+
+@pytest.mark.parametrize(("wait_s", "expected_s"), [(0.0, 0.08), (0.07, 0.01), (0.2, 0.0)])
+def test_wait_for_a_cpu_is_no_slow_disk(monkeypatch, wait_s, expected_s):
+    assert 0 <= run_clock.read_cpu_wait_s() <= run_clock.read_cpu_wait_s()
+    totals_s = iter([5.0, 5.0 + wait_s, 9.0])
+    monkeypatch.setattr(run_clock, "read_cpu_wait_s", lambda: next(totals_s))
+    monkeypatch.setattr(run_clock, "MAX_READING_AGE_S", 3600)
+    clock = RunClock()
+    assert clock.subtract_cpu_waits(0.08) == 0.08
+    assert clock.subtract_cpu_waits(0.08) == pytest.approx(expected_s)
+    monkeypatch.setattr(run_clock, "MAX_READING_AGE_S", -1)
+    assert clock.subtract_cpu_waits(0.08) == 0.08

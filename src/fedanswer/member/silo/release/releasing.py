@@ -59,6 +59,7 @@ ERROR_LOG_INTERVAL_S = 10.0
 # The search of so few queries is padded in time, which hides a match (journal/silo-latency.md).
 MAX_PADDED_QUERIES = 4
 PADDED_SEARCH_S = 0.001
+MIN_SLOW_WRITE_S = MAX_DURATION_S / 2
 BACKLOG_INTERVAL_S = 0.001  # A batch that is read this soon after a reply has waited for it.
 
 _CONTRIBUTED, _REPLY = Outcome.CONTRIBUTED, FanoutKind.REPLY
@@ -332,7 +333,9 @@ class Releaser:
                 search_s = (time.thread_time() - initial_cpu_s) / len(group)
             self._release_replies(group)
             write_s = (end_s := time.monotonic()) - write_start_s
-            write_s = self._run_clock.subtract_stops(write_s, tick_count)
+            if write_s > MIN_SLOW_WRITE_S:
+                write_s = self._run_clock.subtract_cpu_waits(write_s)
+                write_s = self._run_clock.subtract_stops(write_s, tick_count)
             write_s = self._inline_budget.estimate_write_s(write_s)
             self._inline_budget.record_duration(search_s + write_s, end_s)
         except Exception as error:  # A job that never ends would block `wait_for_releases`.
