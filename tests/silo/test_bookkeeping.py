@@ -121,7 +121,7 @@ async def run_boots(start_boot, seed, silo, hit_rate):
             flags = bytes(draw.random() < 0.7 for _ in askers)
             counts = np.array([3 * (hits.random() < hit_rate) for _ in askers])
             admission = quota.admit_batch(time.time(), askers, np.full(len(askers), 3), flags)
-            quota.charge_batch(admission, counts)
+            counts[list(quota.charge_batch(admission, counts))] = 0
             if not quota.is_reserved(admission):
                 await keeper.append_top_up()
             assert quota.is_reserved(admission)
