@@ -43,6 +43,7 @@ from fedanswer.common.protocol.fanout import (
 )
 from fedanswer.common.protocol.launch import EnclaveConfig
 from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.enclave.aggregator import roster
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.inbound import InboundLinks, connect_own_leaf
 from fedanswer.enclave.aggregator.leaf import Leaf
@@ -177,7 +178,9 @@ async def run_roots(consortium, options):
     queries, random, times_s = read_recording(options.recording).queries[:-1], Random(0), []
     for each in roots:
         each.leaf.set_withdrawn(True)
-        for index in list_silos(options):
+        silos = list_silos(options)
+        del silos[-1 - random.randrange(3)]  # Roots rarely have links to the same silos.
+        for index in silos:
             link = SiloLink(each, consortium.chain.current.member_names[index])
             each.inbound.handle_open(link)
             link.receive(FanoutKind.SILO_HELLO, HELLO)
@@ -189,10 +192,11 @@ async def run_roots(consortium, options):
         times_s.append(time.monotonic() - batch.sent_at_s)
 
     async def send_batches(duration_s):
-        tasks = set()
-        for _ in range(round(duration_s / TICK_S)):
-            await asyncio.sleep(TICK_S - time.time() % TICK_S + 0.001)
-            for each in roots:
+        tasks, step_s = set(), getattr(roster, "get_leaf_tick_s", roster.get_tick_s)(2700)
+        for _ in range(round(duration_s / step_s)):
+            await asyncio.sleep(step_s - time.time() % step_s + 0.001)
+            phase = int(time.time() % TICK_S / step_s)
+            for each in roots[phase :: round(TICK_S / step_s)]:
                 size = int(options.rate * TICK_S / ROOT_COUNT + random.random())
                 batch = [create_query(timeout_s=2.5, query=q) for q in random.sample(queries, size)]
                 tasks.add(

@@ -1,5 +1,7 @@
 """Reports that carry the text of only some cells, against one table of all replies."""
 
+import time
+
 import numpy as np
 import pytest
 
@@ -107,6 +109,28 @@ def test_any_bytes_keep_grades_and_references_and_affect_no_other_query_or_size(
             assert result.encode_section(0, 1) == expected
     table.cells[:] = 0
     assert pass_through_leaves(table, 0, len(QUERIES))[1] == sizes
+
+
+async def test_row_that_another_root_asked_for_replaces_no_reply_and_counts_as_none():
+    """The second root reaches two silos through its own leaf. One of them has yet to reply."""
+    harness, (_, table) = Harness(SILO_COUNT, ["code"] * 2), create_holders(range(SILO_COUNT))
+    leaf, node = harness.nodes
+    node.leaf.set_withdrawn(True)
+    harness.run_ticks()
+    [number] = [each.number for each in node.root.router.serving if each.peer is leaf.peer]
+    for member in ("bank-20", "bank-21"):
+        node.root.router.record_broken_link(number, member, time.monotonic())
+    batch = node.root.send_batch([create_query(query=NAME)], False)
+    other = harness.send_batch(create_query(query=NAME))
+    for each, silo in [(batch, 20), *((other, silo) for silo in range(SILO_COUNT))]:
+        cell = table.cells[silo].tobytes()
+        harness.send_response(each, silo, FanoutKind.REPLY, lambda b, c=cell: c * len(b.askers))
+        if each is batch:
+            harness.flush_leaves()
+    harness.flush_leaves()
+    assert list_outcomes(batch) == ["CONTRIBUTED"] * 21 + ["TIMEOUT"] + ["CONTRIBUTED"] * 878
+    assert (batch.replies.cells[20] == table.cells[20]).all()
+    assert not batch.collector.has_responded[21]
 
 
 async def test_root_gets_the_requested_excerpt_of_a_widely_held_subject():

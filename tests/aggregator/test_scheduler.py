@@ -1,7 +1,11 @@
+import asyncio
+import time
+from unittest import mock
+
 import pytest
 
 from fedanswer.enclave.aggregator.admission import AdmissionQueue
-from fedanswer.enclave.aggregator.scheduler import TickPacer, choose_tick_s
+from fedanswer.enclave.aggregator.scheduler import BatchScheduler, TickPacer, choose_tick_s
 
 
 @pytest.mark.parametrize(
@@ -21,6 +25,32 @@ def test_tick_is_halved_only_for_distant_silos_that_keep_up(durations_s, silo_co
     for duration_s in durations_s:
         queue.record_duration(duration_s, 1)
     assert choose_tick_s(queue, silo_count, 0) == expected_s
+
+
+async def test_large_rosters_root_sends_once_in_its_phase_and_ahead_of_a_composition(monkeypatch):
+    def add_query(at_s):
+        clock.return_value = 1000 + at_s
+        query = mock.Mock(received_at_s=clock())
+        tasks.append(asyncio.create_task(scheduler.send_query(query)))
+        return asyncio.sleep(0)
+
+    clock, loop, tasks = mock.Mock(return_value=1000), asyncio.get_running_loop(), []
+    queue = mock.Mock(entries=[], root_count=30, add_entry=lambda _: [], pop_expired=lambda _: [])
+    queue.pop_batch.return_value = []
+    chain = mock.Mock(**{"current.members": range(2700)})
+    scheduler = BatchScheduler(chain, mock.Mock(), queue, float, root_number=3)
+    scheduler._pacer.add_query(1000, 2700, 30)
+    for name in ("time", "monotonic"):
+        monkeypatch.setattr(time, name, clock)
+    monkeypatch.setattr(loop, "call_later", call_later := mock.Mock())
+    await add_query(0.01)
+    for clock.return_value, expected_count in ((1000.02, 0), (1000.04, 1), (1000.041, 1)):
+        scheduler.send_due_batches()
+        assert queue.pop_batch.call_count == expected_count
+    await add_query(0.045)
+    assert [call.args[0] for call in call_later.call_args_list] == pytest.approx([0.04, 0.105])
+    for task in tasks:
+        task.cancel()
 
 
 def test_idle_root_sends_at_once_and_a_busy_one_on_the_tick():

@@ -97,13 +97,19 @@ class ReportEncoder:
         self._rows_by_rank = silos.argsort()[::-1]  # Of equal cells, the first member's wins.
         self._keys = self._rows_by_rank.argsort().astype(np.uint64)
         self._keys[table.has_full_excerpts] |= 1 << 36
+        all_rows = np.arange(len(silos))
         for layout, queries, offsets in _group_queries(table):
-            columns = [table.view_items(layout.prefix)[offsets, np.arange(len(silos))]]
+            columns = [np.ascontiguousarray(table.view_items(layout.prefix)[offsets, all_rows])]
             if layout.suffix.itemsize:
-                rows = self._assign_slots(columns[0].view(layout.fields), is_requested[queries])
+                cells = np.ndarray(columns[0].shape, layout.fields, columns[0].data)
+                rows = self._assign_slots(cells, is_requested[queries])
                 suffixes = table.view_items(layout.suffix)[offsets + layout.prefix.itemsize, rows]
                 columns += [suffixes, rows.astype(_ROW_DTYPE)]
             self._groups.append((queries, columns))
+
+    @property
+    def has_whole_cells(self) -> bool:
+        return not self._groups
 
     def encode_queries(self, start: int, stop: int) -> bytes:
         if not self._groups:
@@ -124,7 +130,7 @@ class ReportEncoder:
         """
         subjects, slots = cells["subjects"], cells["slots"]
         has_text = cells["head"]["has_subjects"] > 0
-        queries, rows = np.nonzero(has_text)
+        queries, rows = np.divmod(np.flatnonzero(has_text), has_text.shape[1])
         holders, holder_slots = subjects[queries, rows], slots[queries, rows]
         grades = np.minimum(holders["subject_grades"].max(axis=1), Grade.MATCH.value)
         has_excerpt = holder_slots["text_ends"].any(axis=1)

@@ -17,7 +17,7 @@ from fedanswer.enclave.aggregator.leaf_status import StatusPublisher
 from fedanswer.enclave.aggregator.merged_batch import MergedBatch, group_requests, partition_silos
 from fedanswer.enclave.aggregator.peer_messages import LeafReport, PeerKind, PeerLink, RootBatch
 from fedanswer.enclave.aggregator.reports import MAX_REPORT_BYTES, Event, Request
-from fedanswer.enclave.aggregator.roster import Roster, get_roster, get_tick_s
+from fedanswer.enclave.aggregator.roster import Roster, get_leaf_tick_s, get_roster, get_tick_s
 from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
 
 TICK_MARGIN_SHARE = 0.25  # Roots send on the tick, and a leaf so much of a tick later.
@@ -165,12 +165,12 @@ class Leaf:
             return
         self._queue.append(request)
         self._queued_query_count += len(batch.askers)
-        tick_s = get_tick_s(roster.count, is_shortest=True)
+        tick_s = get_leaf_tick_s(roster.count)
         # Roots resend at slightly different times, and cannot wait for a whole tick.
-        interval_s = tick_s * (TICK_MARGIN_SHARE if batch.section.is_resent else 1)
+        interval_s = tick_s / 2 if batch.section.is_resent else tick_s
         delay_s = (TICK_MARGIN_SHARE * tick_s - time.time()) % interval_s * (not batch.is_immediate)
-        self.late_section_count += delay_s > tick_s / 2
-        if now_s + delay_s < self._send_at_s - TICK_MARGIN_SHARE * tick_s / 2 * bool(delay_s):
+        self.late_section_count += delay_s > tick_s / 2 and not batch.section.is_resent
+        if now_s + delay_s < self._send_at_s - tick_s / 4 * bool(delay_s):
             self._send_at_s = now_s + delay_s
             call_after_reading(delay_s, self._handle_send_timer, self._send_at_s)
 

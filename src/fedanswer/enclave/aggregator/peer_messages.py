@@ -98,6 +98,7 @@ class LeafReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     replied: bytes = b""  # Their indexes, as SILO_INDEX_DTYPE.
     boot_stamps: bytes = b""  # Of the same silos.
     replies: memoryview = memoryview(b"")  # The same, from a ReportEncoder.
+    unasked_rows: bytes = b""  # Of those, the ones that only other roots asked. They are zeros.
     silent: bytes = b""  # Indexes, as are the next two.
     acknowledged: bytes = b""
     deferred: bytes = b""

@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.replies import ReplyTable
 from fedanswer.enclave.aggregator.deadline import Collector
@@ -47,13 +48,17 @@ class ReportBuffer:
         self, leaf_number: int, report: LeafReport, may_repeat: bool, now_s: float
     ) -> int:
         """Return its number of replies. If it `may_repeat`, another leaf may report the same."""
-        self.entries.append(_Entry(report, leaf_number, now_s))
         if count := len(report.replied) // SILO_INDEX_DTYPE.itemsize:
             if self._decoder.has_whole_cells(count) and not may_repeat:
                 self._unstored.append(report)
             else:
                 self._store_small_reports()
                 self._store_replies(report, self._decoder.has_whole_cells(count))
+        if report.unasked_rows:
+            silos = np.frombuffer(report.replied, SILO_INDEX_DTYPE)
+            silos = np.delete(silos, _decode_indexes([report.unasked_rows]))
+            report, count = replace(report, replied=silos.tobytes()), len(silos)
+        self.entries.append(_Entry(report, leaf_number, now_s))
         return count
 
     def record_reports(self, leaf_numbers: Indexes) -> float:
@@ -101,17 +106,21 @@ class ReportBuffer:
             self._store_replies(report, has_whole_cells=True)
 
     def _store_replies(self, report: LeafReport, has_whole_cells: bool) -> None:
-        silos, target = _decode_indexes([report.replied]), self._replies
+        silos, table = _decode_indexes([report.replied]), self._replies
         stamps = np.frombuffer(report.boot_stamps, BOOT_STAMP_DTYPE)
         is_new = self._collector.is_pending[silos] > self._is_stored[silos]
-        table, decoder, rows = target, self._decoder, silos
-        if has_repeats := np.count_nonzero(is_new) < len(silos):
-            table = ReplyTable(target.size_classes, target.top_k, target.has_full_excerpts[silos])
-            decoder, rows = ReportDecoder(table, len(self.boot_stamps)), np.arange(len(silos))
-        (table.store_section if has_whole_cells else decoder.store_rows)(rows, report.replies)
-        if has_repeats:
-            silos, stamps, rows = silos[is_new], stamps[is_new], rows[is_new]
-            target.store_section(silos, table.encode_section(0, len(table.size_classes), rows))
+        if report.unasked_rows:
+            is_new[_decode_indexes([report.unasked_rows])] = False
+        store_rows = table.store_section if has_whole_cells else self._decoder.store_rows
+        if np.count_nonzero(is_new) == len(silos):
+            store_rows(silos, report.replies)
+        else:  # Restoring a few rows costs less than selecting the others.
+            previous = table.encode_section(0, len(table.size_classes), others := silos[~is_new])
+            try:
+                store_rows(silos, report.replies)
+            finally:
+                table.store_section(others, previous)
+            silos, stamps = silos[is_new], stamps[is_new]
         if len(silos):
             self.boot_stamps[silos], self._is_stored[silos] = stamps, True
             self._stored.append(silos)

@@ -1,6 +1,6 @@
 """A leaf's reports to the roots, of what silos did with one merged batch. Sans-IO."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import compress
 from typing import NamedTuple
@@ -60,8 +60,29 @@ class Layout(NamedTuple):
     silos: int  # A bitmap of all recipients.
 
 
+class _Selection(NamedTuple):
+    report: LeafReport
+    rows: Indexes | None = None  # If they are not all, they have whole cells.
+
+
 def _encode_indexes(silos: list[int] | Indexes) -> bytes:
     return np.array(silos, SILO_INDEX_DTYPE).tobytes() if len(silos) else b""
+
+
+def _select_silos(report: LeafReport, is_selected: Callable[[int], bool]) -> LeafReport:
+    """Return `report` with its replies, and with only the selected silos' other events."""
+
+    def select_indexes(encoded: bytes) -> bytes:
+        silos = np.frombuffer(encoded, SILO_INDEX_DTYPE).tolist() if encoded else ()
+        return _encode_indexes(list(filter(is_selected, silos)))
+
+    return replace(
+        report,
+        silent=select_indexes(report.silent),
+        acknowledged=select_indexes(report.acknowledged),
+        deferred=select_indexes(report.deferred),
+        absences=[each for each in report.absences if is_selected(each[0])],
+    )
 
 
 class ReportBuilder:
@@ -102,6 +123,8 @@ class ReportBuilder:
         )
         quoted = b"".join([request.batch.quoted_silos for request in layout.requests])
         self._encoder = ReportEncoder(self._table, self._silos, quoted, self._roster.count)
+        # By the bitmap of the silos that only other requests are for.
+        self._selections: dict[int, _Selection | None] = {0: _Selection(self._report)}
         self._full_count = len(self._table.extensions)
 
     def create_reports(self, request: Request, own_code: str) -> list[LeafReport]:
@@ -110,42 +133,56 @@ class ReportBuilder:
         size = len(table.cells) * (table.cell_offsets[stop] - table.cell_offsets[start])
         size += self._full_count * (table.extension_offsets[stop] - table.extension_offsets[start])
         code = get_measurement(request.link)
-        if request.silos == self._layout.silos and code == own_code and size <= MAX_REPORT_BYTES:
-            replies = memoryview(self._encoder.encode_queries(start, stop))
-            return [replace(self._report, batch_id=request.batch.batch_id, replies=replies)]
-        return list(self._select_reports(request, code, own_code))
+        if code != own_code or size > MAX_REPORT_BYTES:
+            return list(self._select_reports(request, code, own_code))
+        if (omitted := self._layout.silos & ~request.silos) not in self._selections:
+            self._selections[omitted] = self._omit_silos(omitted)
+        if (selection := self._selections[omitted]) is None:
+            return list(self._select_reports(request, code, own_code))
+        report, rows = selection
+        replies = (
+            self._encoder.encode_queries(start, stop)
+            if rows is None
+            else table.encode_section(start, stop, rows)
+        )
+        return [replace(report, batch_id=request.batch.batch_id, replies=memoryview(replies))]
+
+    def _omit_silos(self, bitmap: int) -> _Selection | None:
+        """Return None if the other silos need their own excerpt slots.
+
+        A few silos' rows are only marked, which costs less than encoding a report without them.
+        """
+        silos = set(self._roster.list_indexes(bitmap))
+        report = _select_silos(self._report, lambda silo: silo not in silos)
+        is_omitted = np.array([silo in silos for silo in self._silos.tolist()], bool)
+        if self._encoder.has_whole_cells:
+            return _Selection(self._select_rows(report, rows := np.flatnonzero(~is_omitted)), rows)
+        if 2 * len(rows := np.flatnonzero(is_omitted)) < len(is_omitted):
+            return _Selection(replace(report, unasked_rows=_encode_indexes(rows)))
+        return None
+
+    def _select_rows(self, report: LeafReport, rows: Indexes) -> LeafReport:
+        stamps = np.frombuffer(self._report.boot_stamps, "V16")[rows].tobytes()
+        return replace(report, replied=_encode_indexes(self._silos[rows]), boot_stamps=stamps)
 
     def _select_reports(self, request: Request, code: str, own_code: str) -> Iterator[LeafReport]:
         """Yield only what is for `request`, in reports of a bounded size."""
         batch, (start, stop), roster = request.batch, request.query_range, self._roster
         is_asked = unpack_bitmap(request.silos.to_bytes(roster.bitmap_size, "little"), roster.count)
 
-        def select_indexes(encoded: bytes) -> bytes:
-            indexes = np.frombuffer(encoded, SILO_INDEX_DTYPE)
-            return indexes[is_asked[indexes]].tobytes()
-
         # P6: a silo may have vetoed a root since it got that root's section.
         is_vetoing = np.array([code not in (own_code, *s.other_code) for s in self._sessions], bool)
         vetoes = [(silo, Outcome.DISCONNECTED) for silo in self._silos[is_vetoing].tolist()]
         common, empty = self._report, LeafReport(batch.batch_id, self._report.age_s)
-        last = replace(
-            empty,
-            silent=select_indexes(common.silent),
-            acknowledged=select_indexes(common.acknowledged),
-            deferred=select_indexes(common.deferred),
-            absences=[each for each in [*common.absences, *vetoes] if is_asked[each[0]]],
-        )
+        last = replace(common, batch_id=batch.batch_id, absences=[*common.absences, *vetoes])
+        last = _select_silos(replace(last, replied=b"", boot_stamps=b""), is_asked.item)
         rows = np.flatnonzero(is_asked[self._silos] & ~is_vetoing)
         count = min(1 + self._table.get_size(start, stop, rows) // MAX_REPORT_BYTES, len(rows))
         for index, chunk in enumerate(np.array_split(rows, count) if count else (), 1):
             table, silos = self._table.select_replies(start, stop, chunk), self._silos[chunk]
             encoder = ReportEncoder(table, silos, batch.quoted_silos, roster.count)
-            yield replace(
-                last if index == count else empty,
-                replied=_encode_indexes(silos),
-                boot_stamps=np.frombuffer(common.boot_stamps, "V16")[chunk].tobytes(),
-                replies=memoryview(encoder.encode_queries(0, stop - start)),
-            )
+            report = self._select_rows(last if index == count else empty, chunk)
+            yield replace(report, replies=memoryview(encoder.encode_queries(0, stop - start)))
         if not count and last != empty:
             yield last
 

@@ -39,7 +39,6 @@ MAX_QUEUED_BATCH_BYTES = 8 * 2**20  # To one leaf.
 MAX_RESEND_COUNT = 3  # Of one batch to one silo.
 TIMER_RESOLUTION_S = 0.001
 RECORDING_DELAY_S = 0.03  # A silent silo is awaited for longer than this after the last report.
-LATE_RECORDING_DELAY_S = 0.5
 
 
 class Root:
@@ -156,11 +155,10 @@ class Root:
     def _handle_report(self, batch: Batch, leaf: LeafState, report: LeafReport) -> None:
         """A large roster's reports are recorded together, unless one may complete the batch."""
         batch.store_report(leaf.number, report, now_s := time.monotonic())
-        if batch.roster.count > MAX_SMALL_ROSTER and batch.awaited_count > 0:
-            delay_s = RECORDING_DELAY_S if batch.is_urgent else LATE_RECORDING_DELAY_S
-            self._schedule_update(batch, now_s + delay_s, now_s)
-        else:
+        if batch.roster.count <= MAX_SMALL_ROSTER or batch.awaited_count <= 0:
             self._update_batch(batch)
+        elif batch.is_urgent:  # Otherwise its last reply or its deadline does it.
+            self._schedule_update(batch, now_s + RECORDING_DELAY_S, now_s)
 
     def _get_routes(self, batch: Batch) -> Routes:
         """A leaf of other code gets a batch only if every asker's own silo has verified it."""

@@ -12,9 +12,10 @@ from fedanswer.enclave.aggregator.admission import AdmissionQueue
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 from fedanswer.enclave.aggregator.root import Root
-from fedanswer.enclave.aggregator.roster import get_tick_s
+from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER, get_leaf_tick_s, get_tick_s
 
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
+MAX_LEAD_SHARE = 0.2  # Of a tick. A batch that is due so soon leaves ahead of a composition.
 
 
 class TickPacer:
@@ -49,7 +50,10 @@ def choose_tick_s(queue: AdmissionQueue[AdmittedQuery], member_count: int, now_s
 
 
 class BatchScheduler:
-    """`get_save_delay_s` returns the age of the oldest unfinished save."""
+    """`get_save_delay_s` returns the age of the oldest unfinished save.
+
+    Roots with consecutive values of `root_number` take different phases of a tick.
+    """
 
     def __init__(
         self,
@@ -57,6 +61,7 @@ class BatchScheduler:
         root: Root,
         queue: AdmissionQueue[AdmittedQuery],
         get_save_delay_s: Callable[[], float],
+        root_number: int,
     ) -> None:
         self.queue = queue
         self._chain = chain
@@ -64,7 +69,21 @@ class BatchScheduler:
         self._get_save_delay_s = get_save_delay_s
         self._pacer = TickPacer()
         self._futures: dict[AdmittedQuery, asyncio.Future[Batch | None]] = {}
-        self._is_scheduled = False
+        self._root_number = root_number
+        self._timer: asyncio.TimerHandle | None = None
+        self._due_at_s = -math.inf  # Of the scheduled tick, or else of the last.
+
+    def get_phase_s(self) -> float:
+        """Return the wall-clock time of one of this root's ticks."""
+        return self._root_number * get_leaf_tick_s(len(self._chain.current.members))
+
+    def send_due_batches(self) -> None:
+        """Call this before long work: a batch that misses the leaves' tick waits for another."""
+        member_count = len(self._chain.current.members)
+        is_due = self._due_at_s - time.monotonic() < MAX_LEAD_SHARE * get_tick_s(member_count)
+        if self._timer and is_due and member_count > MAX_SMALL_ROSTER:
+            self._timer.cancel()
+            self._send_batches(False)
 
     async def send_query(self, query: AdmittedQuery) -> Batch | None:
         """Return the batch in which `query` was sent, or None if the queue dropped it."""
@@ -73,17 +92,22 @@ class BatchScheduler:
             self._futures.pop(excess).set_result(None)
         member_count, now_s = len(self._chain.current.members), query.received_at_s
         is_idle = self._pacer.add_query(now_s, member_count, self.queue.root_count)
-        if not self._is_scheduled:
+        if not self._timer:
             self._schedule_batches(0 if is_idle else choose_tick_s(self.queue, member_count, now_s))
         return await future
 
     def _schedule_batches(self, tick_s: float) -> None:
-        self._is_scheduled = True
-        delay_s = max(-time.time() % tick_s, 0.001) if tick_s else 0
-        call_after_reading(delay_s, self._send_batches, not tick_s)
+        """A large roster's root is too busy to read its sockets between a tick and its batch."""
+        now_s, is_large = time.monotonic(), len(self._chain.current.members) > MAX_SMALL_ROSTER
+        delay_s = max((self.get_phase_s() - time.time()) % tick_s, 0.001) if tick_s else 0
+        if is_large and now_s + delay_s < self._due_at_s + tick_s / 2:
+            delay_s += tick_s  # That tick's batch has left early.
+        call_later = asyncio.get_running_loop().call_later if is_large else call_after_reading
+        self._timer = call_later(delay_s, self._send_batches, not tick_s)
+        self._due_at_s = now_s + delay_s if tick_s else -math.inf
 
     def _send_batches(self, is_immediate: bool) -> None:
-        self._is_scheduled, now_s = False, time.monotonic()
+        self._timer, now_s = None, time.monotonic()
         member_count = len(self._chain.current.members)
         for query in self.queue.pop_expired(now_s):
             self._futures.pop(query).set_result(None)

@@ -100,10 +100,11 @@ class Aggregator:
         self._completer = Completer(
             enclave, self._store, self._key_manager, self._metrics, witnesses
         )
-        self._late_replies = LateReplies(self._completer)
+        number = enclave.config.slot + enclave.config.aggregator_index
         self._scheduler = BatchScheduler(
-            self._chain, self._root, queue, self._completer.get_delay_s
+            self._chain, self._root, queue, self._completer.get_delay_s, number
         )
+        self._late_replies = LateReplies(self._completer, self._scheduler.get_phase_s)
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
         self._new_sessions = HostRequestPacer(self._start_request)
         # The ordinary requests, and those that wait for every silo.
@@ -369,6 +370,7 @@ class Aggregator:
         )
         if is_cut_short and self._root.silos.has_heard_quorum(time.monotonic() - STALL_TIMEOUT_S):
             return self._explain_expiry(query), compute_record_capacity(batch.policy, query)
+        self._scheduler.send_due_batches()
         first = Completion(batch, query, rule, previous)
         result = await self._completer.complete_query(first)
         if isinstance(result, SavedAnswer):
