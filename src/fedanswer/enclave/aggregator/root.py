@@ -15,6 +15,7 @@ from fedanswer.common.protocol.signatures import Signed
 from fedanswer.common.tasks import call_after_reading
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.broken_links import BrokenLinkDetector
+from fedanswer.enclave.aggregator.deadline import MAX_SLOW_SHARE
 from fedanswer.enclave.aggregator.metrics import Metrics
 from fedanswer.enclave.aggregator.peer_messages import (
     URGENT_BATCH_BYTES,
@@ -153,9 +154,11 @@ class Root:
             self._resend_batches()
 
     def _handle_report(self, batch: Batch, leaf: LeafState, report: LeafReport) -> None:
-        """A large roster's reports are recorded together, unless one may complete the batch."""
+        """A large roster's reports are recorded together, unless one may end a wait."""
+        count, previous_count = batch.roster.count, batch.awaited_count
         batch.store_report(leaf.number, report, now_s := time.monotonic())
-        if batch.roster.count <= MAX_SMALL_ROSTER or batch.awaited_count <= 0:
+        has_most = batch.awaited_count <= MAX_SLOW_SHARE * count < previous_count
+        if count <= MAX_SMALL_ROSTER or batch.awaited_count <= 0 or has_most:
             self._update_batch(batch)
         elif batch.is_urgent:  # Otherwise its last reply or its deadline does it.
             self._schedule_update(batch, now_s + RECORDING_DELAY_S, now_s)
