@@ -2,13 +2,17 @@
 
 import asyncio
 import math
+import os
 import shutil
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from itertools import count
+from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 
@@ -19,11 +23,15 @@ from fedanswer.common.config import parse_address, read_config
 from fedanswer.common.errors import FedanswerError
 from fedanswer.member.silo.admin.release_report import report_releases
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.standby.client import fetch_pair_status
+from fedanswer.member.silo.standby.client import fetch_pair_status, switch_over
 from tests.support import wait_until
 
 MEMBER = "birch"
 NODES = Node(MEMBER, "silo"), Node(f"{MEMBER}-standby", "standby")
+SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP}
+INJECTED_FAULTS = "EIO", "ENOSPC", "hung_disk", "hung_loop"
+# After each, the standby takes over. The process outlives a `moved_disk`, but not a `lost_disk`.
+PRIMARY_FAULTS = *SIGNALS, "isolation", "uplink", "lost_disk", "moved_disk", *INJECTED_FAULTS
 
 
 def format_account(index):
@@ -35,13 +43,15 @@ def create_document(index):
 
 
 CORPUS = {"alder": [create_document(0)], MEMBER: [create_document(0)]}
+SETTINGS = {"standby": True, "word_vectors": False, "quorum": 1, "daily_limit": 10**6}
 
 
 class Network:
     """Relays TCP connections on loopback. A link in `cut_links` silently passes nothing."""
 
-    def __init__(self):
+    def __init__(self, is_recording=True):
         self.cut_links = set()
+        self._is_recording = is_recording
         self.pair_traffic = bytearray()
         self._loop = asyncio.new_event_loop()
         self._servers = []
@@ -97,7 +107,7 @@ class Network:
             while data:
                 data = await reader.read(2**18)
                 await self._wait_for_link(name)
-                self.pair_traffic += data if name == "pair" else b""
+                self.pair_traffic += data if name == "pair" and self._is_recording else b""
                 writer.write(data)
                 await writer.drain()
 
@@ -107,6 +117,7 @@ class SeparatePair:
 
     def __init__(self, cluster, network):
         self.cluster, self._supervisor = cluster, Supervisor(cluster.layout)
+        self._network = network
         for node in reversed(NODES):
             cluster.stop_node(node.name)
         self.config_files = list(map(cluster.layout.get_config_file, NODES))
@@ -128,8 +139,45 @@ class SeparatePair:
         for index in range(2):
             self.start_process(index)
 
-    def start_process(self, index):
-        self._supervisor.start_node(NODES[index])
+    def start_process(self, index, environment=os.environ):
+        """Resume the process, or start it with the PYTHONPATH of `environment`."""
+        paths = str(Path(__file__).with_name("injection")), environment.get("PYTHONPATH")
+        variables = {
+            "PYTHONPATH": os.pathsep.join(filter(None, paths)),
+            "INJECTED_FAULT_LINK": str(self._get_fault_link(index)),
+            "INJECTED_DATA_DIRECTORY": str(self.configs[index].data_directory.resolve()),
+        }
+        with patch.dict(os.environ, {**environment, **variables}):
+            self._supervisor.start_node(NODES[index])
+
+    def start_fault(self, index, fault):
+        name, config = NODES[index].name, self.configs[index]
+        links = {"isolation": {name, "pair"}, "uplink": {name}, "partition": {"pair"}}
+        if fault in links:
+            self._network.cut_links |= links[fault]
+        elif fault in INJECTED_FAULTS:
+            self._get_fault_link(index).symlink_to(fault)
+        elif fault in SIGNALS:
+            self.cluster.signal_node(name, SIGNALS[fault])
+        elif fault == "switch_over":
+            switch_over(config)
+        else:
+            if fault == "lost_disk":
+                self.cluster.kill_node(name)
+                shutil.rmtree(config.get_release_copy_directory(), ignore_errors=True)
+            config.data_directory.rename(config.data_directory.with_suffix(".moved"))
+
+    def end_fault(self, index, fault):
+        """Restart the process only if it has exited."""
+        if fault in ("kill", "stop"):
+            self.cluster.stop_node(NODES[index].name)
+        self._network.cut_links.clear()
+        self._get_fault_link(index).unlink(missing_ok=True)
+        shutil.rmtree(self.configs[index].data_directory.with_suffix(".moved"), ignore_errors=True)
+        self.start_process(index)
+
+    def _get_fault_link(self, index):
+        return self.config_files[index].with_suffix(".fault")
 
     def get_status(self, index):
         return fetch_pair_status(self.configs[index], self.configs[index].replication_address)

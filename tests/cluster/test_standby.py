@@ -2,18 +2,26 @@
 
 import math
 import shutil
-import signal
 from contextlib import closing
 
 import pytest
 
 from fedanswer import Client, Desk, SiloAdmin
 from fedanswer.member.silo.admin.release_report import report_releases
-from tests.cluster.pairs import CORPUS, MEMBER, NODES, Load, Network, SeparatePair, format_account
+from fedanswer.member.silo.trust import TrustDirectory
+from tests.cluster.pairs import (
+    CORPUS,
+    MEMBER,
+    NODES,
+    PRIMARY_FAULTS,
+    SETTINGS,
+    Load,
+    Network,
+    SeparatePair,
+    format_account,
+)
 from tests.governance.commands import invoke_command
 from tests.support import expect_error, wait_until
-
-SETTINGS = {"standby": True, "word_vectors": False, "quorum": 1, "daily_limit": 10**6}
 
 
 @pytest.fixture(scope="module")
@@ -54,26 +62,14 @@ def ask_question(cluster):
         return client.ask(f"account {format_account(0)}", investigator="alice", wait_for_all=True)
 
 
-@pytest.mark.parametrize(
-    "fault", ["kill", "stop", "pause", "isolation", "uplink", "lost_disk", "moved_disk"]
-)
-def test_standby_takes_over_and_the_primary_returns_passive(network, pair, load, active, fault):
-    name = NODES[active].name
-    if fault in ("isolation", "uplink"):
-        network.cut_links |= {name} if fault == "uplink" else {"pair", name}
-    elif fault == "lost_disk":
-        erase_machine(pair, active)
-    elif fault == "moved_disk":  # The process lives.
-        (directory := pair.configs[active].data_directory).rename(directory.with_suffix(".moved"))
-    else:
-        number = {"kill": signal.SIGKILL, "stop": signal.SIGTERM, "pause": signal.SIGSTOP}[fault]
-        pair.cluster.signal_node(name, number)
-    wait_until(lambda: pair.get_role(1 - active) == "active")
-    wait_until(lambda: MEMBER in ask_question(pair.cluster).contributed)
-    if fault == "stop":
-        pair.cluster.stop_node(name)
-    network.cut_links.clear()
-    pair.start_process(active)
+@pytest.mark.parametrize("fault", PRIMARY_FAULTS)
+def test_standby_takes_over_and_the_primary_returns_passive(pair, active, fault):
+    pair.start_fault(active, fault)
+    try:
+        wait_until(lambda: pair.get_role(1 - active) == "active")
+        wait_until(lambda: MEMBER in ask_question(pair.cluster).contributed)
+    finally:
+        pair.end_fault(active, fault)
     assert pair.wait_for_sync() == 1 - active
 
 
@@ -94,57 +90,84 @@ def test_partition_leaves_the_primary_serving_and_its_stale_standby_passive(
     assert pair.wait_for_sync() == active
 
 
-@pytest.mark.parametrize("fault", ["pause", "lost_disk", "damaged_segments"])
+@pytest.mark.parametrize(
+    "fault", ["pause", "lost_disk", "damaged_segments", "EIO", "ENOSPC", "hung_disk"]
+)
 def test_failed_standby_catches_up_and_can_take_over(pair, load, active, fault):
     standby = 1 - active
-    if fault == "pause":
-        pair.cluster.signal_node(NODES[standby].name, signal.SIGSTOP)
-    elif fault == "lost_disk":
-        erase_machine(pair, standby)
-    else:
+    if fault == "damaged_segments":
         pair.cluster.kill_node(NODES[standby].name)
         for path in pair.configs[standby].collection_directory.glob("*/*"):
             path.write_bytes(bytes(path.stat().st_size))
+    else:
+        pair.start_fault(standby, fault)
     wait_until(lambda: pair.get_status(active).problem)
     if fault != "pause":
         load.wait_for_progress()
-    pair.start_process(standby)
+    pair.end_fault(standby, fault)
     assert pair.wait_for_sync() == active
     invoke_command("silo", "standby-status", config=pair.config_files[standby])
     invoke_command("silo", "switch-over", config=pair.config_files[standby])
     assert pair.wait_for_sync() == standby
 
 
-def test_controls_and_threads_survive_the_primarys_machine(pair):
-    cluster, active = pair.cluster, pair.wait_for_sync()
+def send_request(cluster):
+    """Return the ID of a new thread, once the member has acknowledged it."""
     answer = wait_until(lambda: MEMBER in (a := ask_question(cluster)).contributed and a)
     alice = Desk.from_profile(cluster.get_profile_path("alder"), "alice")
     numbers = [each.number for each in answer.citations if each.silo == MEMBER]
     thread_id = alice.send_request(answer, numbers, "Who holds this account?").id
     wait_until(lambda: next(alice.list_threads()).messages[0].delivery == "delivered")
+    return thread_id
+
+
+def list_threads(pair):
+    desk = Desk.from_profile(pair.cluster.layout.get_desk_profile_file(MEMBER), "dana")
+    return [thread.id for thread in pair.run_command(lambda _: [*desk.list_threads()])]
+
+
+def test_controls_and_threads_survive_the_primarys_machine(pair):
+    active, thread_id = pair.wait_for_sync(), send_request(pair.cluster)
     with expect_error("fenced"):
         SiloAdmin(pair.configs[1 - active]).set_paused(False)
     SiloAdmin(pair.configs[active]).set_paused(True)
+    SiloAdmin(pair.configs[active]).set_block("alder")
     erase_machine(pair, active)
     wait_until(lambda: pair.get_role(1 - active) == "active")
     silo = SiloAdmin(pair.configs[1 - active])
     assert silo.get_status().state == "paused"
     silo.set_paused(False)
-    desk = Desk.from_profile(cluster.layout.get_desk_profile_file(MEMBER), "dana")
-    assert [thread.id for thread in pair.run_command(lambda _: [*desk.list_threads()])] == [
-        thread_id
-    ]
+    wait_until(lambda: ask_question(pair.cluster).audit.outcomes.get(MEMBER) == "blocked")
+    silo.set_block("alder", False)
+    assert list_threads(pair) == [thread_id]
     pair.start_process(active)
     assert pair.wait_for_sync() == 1 - active
 
 
-def test_release_that_a_forced_takeover_lacks_returns_with_the_old_primary(pair):
+def test_veto_of_all_code_causes_no_takeover_and_holds_after_one(pair):
+    active, measurement = pair.wait_for_sync(), ask_question(pair.cluster).audit.measurement
+    SiloAdmin(pair.configs[active]).set_veto(measurement)
+    trust = TrustDirectory(pair.configs[1 - active].trust_directory)
+    wait_until(lambda: trust.read_controls().vetoed_measurements)
+    wait_until(lambda: SiloAdmin(pair.configs[active]).get_status().cause == "stores")
+    assert pair.wait_for_sync() == active
+    erase_machine(pair, active)
+    silo = SiloAdmin(pair.configs[1 - active])
+    wait_until(lambda: all(link.error for link in pair.run_command(SiloAdmin.get_status).links))
+    assert MEMBER not in ask_question(pair.cluster).contributed
+    pair.run_command(lambda _: silo.set_veto(measurement, False))
+    wait_until(lambda: MEMBER in ask_question(pair.cluster).contributed)
+    pair.start_process(active)
+    assert pair.wait_for_sync() == 1 - active
+
+
+def test_releases_and_threads_that_a_forced_takeover_lacks_return_with_the_old_primary(pair):
     def count_releases(index):
         return len(list(report_releases(pair.configs[index], 0, math.inf)))
 
     active = pair.wait_for_sync()
     pair.cluster.stop_node(NODES[standby := 1 - active].name)
-    wait_until(lambda: MEMBER in ask_question(pair.cluster).contributed)
+    thread_id = send_request(pair.cluster)
     expected_count = count_releases(active)
     pair.cluster.stop_node(NODES[active].name)
     pair.start_process(standby)
@@ -152,9 +175,11 @@ def test_release_that_a_forced_takeover_lacks_returns_with_the_old_primary(pair)
     invoke_command("silo", "switch-over", "--force", config=pair.config_files[standby])
     with expect_error("corrupt_release_log"):
         count_releases(standby)
+    assert thread_id not in list_threads(pair)
     pair.start_process(active)
     assert pair.wait_for_sync() == standby
     assert count_releases(standby) == expected_count
+    assert thread_id in list_threads(pair)
 
 
 def test_link_carries_no_plaintext(network, active):

@@ -52,8 +52,8 @@ def test_rolled_back_disk_yields_to_the_peer_with_every_import(cluster, tmp_path
     assert sorted(get_admin(cluster).list_documents()) == ["D-0", "D-1"]
 
 
-@pytest.mark.xfail(strict=True, reason="The role is offered only during PEER_START_TIMEOUT_S")
 def test_rolled_back_disk_yields_to_a_late_peer(cluster, tmp_path):
     start_on_old_disk(cluster, NODES[0], tmp_path / "old", ("active",))
     cluster.start_node(NODES[1].name)
     wait_until(lambda: cluster.get_status().ready, timeout_s=10)
+    assert sorted(get_admin(cluster).list_documents()) == ["D-0", "D-1"]

@@ -11,6 +11,7 @@ def encode_message(message):
     encoded = msgspec.msgpack.encode(message)
     module = type(message).__module__
     suffixes = (".session", ".fanout", ".leaves", ".host", "replication.messages")
+    suffixes += ("standby.messages",)
     if not (isinstance(message, msgspec.Struct) and module.endswith(suffixes)):
         return encoded
     fields = msgspec.msgpack.decode(encoded)

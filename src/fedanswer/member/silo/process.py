@@ -178,6 +178,7 @@ async def _serve_silo(
                 lambda: replicator.problem,
                 end_boot,
             )
+            replicator.yield_role = takeover.pair.yield_to_peer
             resources.callback(replicator.close)
             resources.callback(takeover.pair.yield_to_peer)
             if takeover.pair.is_stopping:  # The signal arrived while the collection was opened.

@@ -140,6 +140,10 @@ class RecordLog:
         self.file_name = ""
         self._is_closed = False
 
+    @property
+    def is_writing(self) -> bool:
+        return self._lock.locked()
+
     def append_records(self, payloads: Iterable[bytes]) -> None:
         """Return once the non-empty `payloads` are durable. The log is usable after an OSError."""
         result: list[OSError | None] = []

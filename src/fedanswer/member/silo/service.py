@@ -40,9 +40,9 @@ from fedanswer.member.silo.release.bookkeeping import (
 from fedanswer.member.silo.release.gate import TICK_INTERVAL_S, Gate
 from fedanswer.member.silo.release.inline_budget import InlineBudget
 from fedanswer.member.silo.release.releasing import Releaser
-from fedanswer.member.silo.standby.client import offer_takeover
 from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.silo.standby.copy_directory import CopyDirectory
+from fedanswer.member.silo.standby.handover import Handover
 from fedanswer.member.silo.standby.replicator import Replicator
 from fedanswer.member.silo.standby.takeover import ProcessStart
 from fedanswer.member.silo.trust import TrustDirectory
@@ -78,7 +78,6 @@ class Silo:
         self._controls_lock = asyncio.Lock()
         self._controls = Controls()  # Those in effect, which outlast the loss of their file.
         self._controls_changed = asyncio.Event()
-        self._fence_read_failed = asyncio.Event()
         self._start = start
         start.own_boot_keys.add(boot_key := os.urandom(KEY_BYTES))
         self.store = StoreClient(chain.current.store_slot_count, boot_key, config.member)
@@ -115,9 +114,14 @@ class Silo:
         )
         chain.listeners.append(self._handle_policy_change)
         self.replicator: Replicator | None = None
+        self._handover: Handover | None = None
         if config.peer_address:
             store, log = collection.store, self.release_log
             self.replicator = Replicator(config, store, chain, self.ledger, log)
+            self.replicator.handle_restored_threads = self.desk.reload_threads
+            self._handover = Handover(
+                config, self.ledger, self.replicator, lambda: self.imports.is_complete
+            )
             self._import_journal.wait_for_standby = self.replicator.wait_for_documents
             self.desk.log.handle_writer = self.replicator.add_log
             self.bookkeeper.account_log.handle_writer = self.replicator.add_log
@@ -128,7 +132,7 @@ class Silo:
         stamp = self.trust.get_controls_stamp()
         self._load_controls()
         self._apply_controls()
-        coroutines = (
+        coroutines = [
             stop.wait(),
             self.connections.poll_coordinators(
                 lambda: self._controls.create_veto_list(self.config.member)
@@ -149,17 +153,19 @@ class Silo:
             self._repeat_task(self._maintain_release_log),
             self._repeat_task(self.ledger.scrub_segments, SCRUB_INTERVAL_S),
             self._tick_gate(),
-        )
+        ]
+        if self.replicator and (handover := self._handover):
+            coroutines += (
+                self.replicator.replicate_forever(
+                    lambda: self.recovered.is_set() and self.imports.is_complete
+                ),
+                handover.wait_for_isolation(
+                    self.releaser.query_counts.total, self._stretch_interval
+                ),
+                handover.wait_for_disk_failure(),
+                handover.wait_for_late_peer(self.recovered),
+            )
         tasks: list[asyncio.Task[object]] = [asyncio.create_task(item) for item in coroutines]
-        if self.replicator:
-            replication = self.replicator.replicate_forever(
-                lambda: self.recovered.is_set() and self.imports.is_complete
-            )
-            isolation = asyncio.create_task(
-                self.replicator.wait_for_isolation(self._fence_read_failed)
-            )
-            disk_failure = asyncio.create_task(self.replicator.wait_for_disk_failure())
-            tasks += asyncio.create_task(replication), isolation, disk_failure
         try:
             finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             await self._end_releases()
@@ -275,7 +281,8 @@ class Silo:
             try:
                 await self.ledger.confirm_fence(interval_s)
             except RefusalError:
-                self._fence_read_failed.set()
+                if self._handover:
+                    self._handover.has_fence_read_failed = True
                 await asyncio.sleep(LEASE_RETRY_DELAY_S)
                 continue
             self._extend_lease(started_at_s)
@@ -301,7 +308,6 @@ class Silo:
         self.connections.review_vetoes()
 
     async def _recover_and_top_up(self) -> None:
-        is_conditional = self.ledger.session.condition is not None
         recovery = asyncio.create_task(self.ledger.recover_state(self._start.started_at_s))
         try:
             await self._replayer.follow_download(recovery)
@@ -313,14 +319,7 @@ class Silo:
         state = await self.ledger.read_history()
         self.release_log.skip_anchored_files(state.get_entries(LogAnchor))
         await asyncio.to_thread(self.imports.load_ledger, state, boot.counter)
-        # A rolled-back disk can have a valid ticket. A forced boot never returns the role.
-        listing = self.ledger.session.condition_listing if is_conditional else None
-        if (
-            listing
-            and not self.imports.is_complete
-            and await asyncio.to_thread(offer_takeover, self.config, listing)
-        ):
-            log_event("incomplete_silo_yielded")
+        if self._handover and await self._handover.offer_role():
             return
         reservations = state.get_entries(Reservation)
         del state  # It holds every import.

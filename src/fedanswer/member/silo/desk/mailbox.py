@@ -35,6 +35,12 @@ class Mailbox:
         with self._edit_state():
             pass
 
+    def reload_threads(self) -> None:
+        """Call this after another writer has added events to the log's directory."""
+        with self._disk_lock:
+            self._is_loaded = False
+        self.load_threads()
+
     def list_sendable(self) -> list[tuple[str, Message]]:
         with self._state_lock:
             return self._state.list_sendable(time.time())

@@ -38,6 +38,7 @@ class DeskService:
         directories = config.thread_directory, config.get_release_copy_directory() / name
         self.log = EventLog(directories, identity.keys.derive_data_key("ledger"))
         self._mailbox = Mailbox(config.member, self.log)
+        self.reload_threads = self._mailbox.reload_threads
         self.exchange = EnvelopeExchange(identity, self._mailbox, lambda: gate.blocked_members)
         self._server: DeskServer | None = None
         self._handler = CommandHandler(

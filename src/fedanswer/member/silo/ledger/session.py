@@ -134,7 +134,7 @@ class LedgerSession:
         # In a pair: the disk's ticket, without which the takeover is unconditional, and its writer.
         self.condition: RecordKey | None = None
         self.write_ticket: Callable[[RecordKey], None] | None = None
-        self.condition_listing: LedgerListing | None = None  # That `condition` last held in.
+        self.condition_listing: LedgerListing | None = None  # After a conditional takeover's fence.
         self._writer = self._segment_writer = self._ticket_writer = writer
         self._confirmed_index = FIRST_HEAD_INDEX  # A majority holds this boot's head up to here.
         self._key = key
@@ -175,9 +175,10 @@ class LedgerSession:
                 stored = yield from self._start_boot(mark, unix_time_s)
             except FencedError:  # A dead predecessor's fence may have reached only a minority.
                 stored = yield from self._start_boot(mark, unix_time_s)
-        yield from self._check_condition()
+        listing = yield from self._check_condition()
         if self.write_ticket:
-            self.condition = tickets.create_owner_ticket(self._writer.stream)
+            if self.condition != (ticket := tickets.create_owner_ticket(self._writer.stream)):
+                self.condition, self.condition_listing = ticket, listing
             yield DiskCall(partial(self.write_ticket, self.condition))
         self.was_disk_current = is_first_attempt and local_ends == self._replay.end_indexes
         if not self._replay.has_reached(mark):
@@ -221,10 +222,12 @@ class LedgerSession:
         if (fence := max(self._writer.fences.values())) > self._writer.boot:
             raise FencedError(fence)
 
-    def _check_condition(self) -> Steps[None]:
-        if self.condition is not None:
-            tickets.check_ticket(self.condition, listing := (yield from self._list_records()))
-            self.condition_listing = listing
+    def _check_condition(self) -> Steps[LedgerListing | None]:
+        if self.condition is None:
+            return None
+        listing = yield from self._list_records()
+        tickets.check_ticket(self.condition, listing)
+        return listing
 
     def maintain_ledger(self, vector: Vector = ()) -> Steps[None]:
         """Refill stores that lost records, and replace a head that has doubled.

@@ -5,16 +5,29 @@ import hmac
 import secrets
 import socket
 from contextlib import ExitStack, suppress
+from itertools import product
 from typing import Any, Self
 
 from fedanswer.common.config import parse_address
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.symmetric import KEY_BYTES, FrameCipher, derive_key
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.encoding import LENGTH_BYTES, decode_message, encode_message
 from fedanswer.member.silo.admin.transport import receive_bytes
 from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.key_rotation import get_next_key_file
 
 _FRAME_KIND = 0
+
+
+def _read_seeds(config: SiloConfig) -> tuple[bytes, bytes]:
+    """Return the next key's seed and the current one's, since either peer may have rotated."""
+    try:
+        next_seed = PrivateKeys.read(get_next_key_file(config)).seed
+    except (OSError, FedanswerError):
+        next_seed = b""
+    seed = PrivateKeys.read(config.key_file).seed
+    return next_seed or seed, seed
 
 
 class Channel:
@@ -29,13 +42,19 @@ class Channel:
         connection.sendall(own_nonce := secrets.token_bytes(KEY_BYTES))
         nonce = bytes(receive_bytes(connection, KEY_BYTES))
         salt = own_nonce + nonce if is_dialer else nonce + own_nonce
-        key = derive_key(PrivateKeys.read(config.key_file).seed, "standby link", salt)
+        keys = [derive_key(seed, "standby link", salt) for seed in _read_seeds(config)]
         own_side, other_side = ("dialer", "listener") if is_dialer else ("listener", "dialer")
-        # No frame's buffer is allocated before the peer has proved that it has the key.
-        connection.sendall(derive_key(key, f"{own_side} proof"))
-        proof = receive_bytes(connection, KEY_BYTES)
-        if not hmac.compare_digest(proof, derive_key(key, f"{other_side} proof")):
+        # No frame's buffer is allocated before the peer has proved that it has a key.
+        connection.sendall(b"".join(derive_key(key, f"{own_side} proof") for key in keys))
+        proofs = [receive_bytes(connection, KEY_BYTES) for _ in keys]
+        shared_keys = [
+            key
+            for key, proof in product(keys, proofs)
+            if hmac.compare_digest(proof, derive_key(key, f"{other_side} proof"))
+        ]
+        if not shared_keys:
             raise ConnectionRefusedError(errno.EACCES, "The peer has another key_file")
+        key = min(shared_keys)
         self._sender, self._receiver = FrameCipher(key, own_side), FrameCipher(key, other_side)
 
     @classmethod

@@ -13,7 +13,6 @@ from fedanswer.member.silo.standby.channel import Channel
 
 PROBE_TIMEOUT_S = 1.0
 STORE_PROBE_TIMEOUT_S = 2.0
-PEER_START_TIMEOUT_S = 10.0
 SWITCH_TIMEOUT_S = 300.0
 POLL_INTERVAL_S = 0.05
 
@@ -49,13 +48,14 @@ def can_peer_reach_stores(config: SiloConfig) -> bool:
         return False
 
 
-def offer_takeover(config: SiloConfig, listing: LedgerListing) -> bool:
-    """Return whether the peer takes over, which it does if its ticket holds in `listing`."""
-    address, deadline_s = config.peer_address or "", time.monotonic() + PEER_START_TIMEOUT_S
-    while not (status := fetch_pair_status(config, address)) or status.role == "starting":
-        if time.monotonic() > deadline_s:
-            return False
-        time.sleep(POLL_INTERVAL_S)
+def offer_takeover(config: SiloConfig, listing: LedgerListing) -> bool | None:
+    """Return whether the peer takes over, which it does if its ticket holds in `listing`.
+
+    Return None if it is not running, or is still starting.
+    """
+    address = config.peer_address or ""
+    if not (status := fetch_pair_status(config, address)) or status.role == "starting":
+        return None
     if not status.ticket:
         return False
     try:

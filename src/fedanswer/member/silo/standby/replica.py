@@ -11,8 +11,9 @@ from fedanswer.common.config import (
     sync_directory,
     write_json,
 )
+from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import FedanswerError, ProtocolError
-from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.policy import SignedPolicy
 from fedanswer.common.replication.streams import RecordKey
 from fedanswer.member.index.segment import Segment
 from fedanswer.member.silo.config import SiloConfig
@@ -170,12 +171,25 @@ class Replica:
             if self._get_name(path) not in kept_names:
                 path.unlink()
 
+    def _commit_policies(self, policies: list[SignedPolicy]) -> None:
+        """Verify only the new ones, and spare the takeover that work."""
+        config = self._config
+        keys = PrivateKeys.read(config.key_file)
+        chain = self._trust.read_chain(config.get_service_id(), keys)
+        if len(policies) > chain.version:
+            chain.extend(policies)
+            self._trust.write_chain(chain)
+            self._trust.read_chain(config.get_service_id(), keys)
+        keys = activate_next_keys(config, chain.current) or keys
+        member = chain.current.members_by_name.get(config.member)
+        if member and member.signing_key != keys.signing_key:  # No store would accept a takeover.
+            message = f"Policy version={chain.version} does not list key_file={config.key_file}"
+            raise FedanswerError("invalid_config", f"{message}; copy that of the active silo")
+
     def _commit_trust(self, commit: messages.Commit) -> None:
         trust = self._trust
-        if commit.policies and len(commit.policies) > len(trust.read_unverified_policies()):
-            chain = PolicyChain(self._config.get_service_id(), commit.policies)
-            trust.write_chain(chain)
-            activate_next_keys(self._config, chain.current)
+        if commit.policies:
+            self._commit_policies(commit.policies)
         if commit.controls:
             with trust.edit_controls() as controls:
                 controls.restore_from(commit.controls)

@@ -8,7 +8,7 @@ import errno
 import threading
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -20,17 +20,15 @@ from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.ledger.durable import DurableLedger
 from fedanswer.member.silo.record_log import LocatedRecord, RecordLog
 from fedanswer.member.silo.release_chain import ChainedLog
-from fedanswer.member.silo.standby.client import can_peer_reach_stores
-from fedanswer.member.silo.standby.replica import has_ticket_file
 from fedanswer.member.silo.standby.sender import Sender
 from fedanswer.member.storage.store import DocumentStore
 
 HEARTBEAT_INTERVAL_S = 0.25
+# Of the event loop or of one write: about 5 s. A pause of the whole process does not count.
+MAX_STALLED_HEARTBEATS = 20
 COPY_INTERVAL_S = 1.0
 MIN_REDIAL_DELAY_S, MAX_REDIAL_DELAY_S = 0.2, 60.0
 REVOCATION_TIMEOUT_S = 5.0
-FENCE_READ_TIMEOUT_S = 1.0
-DISK_POLL_INTERVAL_S = 0.5
 READINESS_POLL_INTERVAL_S = 0.1
 
 _UNRECORDED_MESSAGE = "The standby lacks the change, and no majority of stores has recorded that"
@@ -49,6 +47,10 @@ class Replicator:
     ) -> None:
         self.problem = "waits for this silo's recovery"
         self.has_storage_failed = False  # A failed write of documents sets this.
+        self.yield_role: Callable[[], None] = lambda: None  # Thread-safe.
+        self.handle_restored_threads: Callable[[], None] = lambda: None
+        self._loop = asyncio.get_running_loop()
+        self._loop_stall_count = self._write_stall_count = 0  # In heartbeats.
         self._create_sender = partial(Sender, config, store, chain)
         self._config, self._ledger, self._release_log = config, ledger, release_log
         self._logs: list[RecordLog] = []
@@ -69,13 +71,15 @@ class Replicator:
             raise RefusalError("unavailable", f"{_UNRECORDED_MESSAGE}; repeat the command")
 
     async def replicate_forever(self, is_complete: Callable[[], bool]) -> None:
-        """An incomplete silo sends nothing, because its standby may have what it lacks."""
+        """Return after `close`. An incomplete silo sends nothing: its standby may have more."""
         while not is_complete():
             await asyncio.sleep(READINESS_POLL_INTERVAL_S)
         delay_s = MIN_REDIAL_DELAY_S
         while True:
             started_at_s = time.monotonic()
             has_connected = await asyncio.to_thread(self._run_session)
+            if self._is_closed:  # The standby needs its ticket.
+                return
             # Each session of a standby with a slow or full disk can delay a release again.
             is_failing = has_connected and time.monotonic() - started_at_s < MAX_REDIAL_DELAY_S
             if self._is_granted:
@@ -91,27 +95,17 @@ class Replicator:
             delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S) if is_failing else MIN_REDIAL_DELAY_S
             await asyncio.sleep(delay_s)
 
-    async def wait_for_isolation(self, fence_read_failed: asyncio.Event) -> None:
-        """Return once a standby that is in sync reaches the stores, and this silo does not."""
-        while await fence_read_failed.wait():
-            fence_read_failed.clear()
-            if not self.problem and await asyncio.to_thread(can_peer_reach_stores, self._config):
-                try:
-                    await self._ledger.confirm_fence(FENCE_READ_TIMEOUT_S)
-                except RefusalError:
-                    if not self.problem:
-                        return log_event("silo_isolated")
-        return None
+    def pop_write_failure(self) -> bool:
+        """Return whether the release log cannot be written, or documents could not be."""
+        has_failed, self.has_storage_failed = self.has_storage_failed, False
+        error = self._release_log.write_error
+        return has_failed or bool(error and error.strerror != _UNRECORDED_MESSAGE)
 
-    async def wait_for_disk_failure(self) -> None:
-        """Return once this silo's disk has failed while the standby is in sync."""
-        while True:
-            await asyncio.sleep(DISK_POLL_INTERVAL_S)
-            has_failed, self.has_storage_failed = self.has_storage_failed, False
-            if error := self._release_log.write_error:
-                has_failed |= error.strerror != _UNRECORDED_MESSAGE
-            if not self.problem and (has_failed or not has_ticket_file(self._config)):
-                return log_event("silo_disk_failed")
+    def hand_over(self, event: str) -> None:
+        """Let the standby take over without waiting for this boot's end. Thread-safe."""
+        self.yield_role()
+        self.close()
+        log_event(event)
 
     def close(self) -> None:
         """A granted ticket stays valid, so every later release and import fails."""
@@ -172,14 +166,26 @@ class Replicator:
     def _handle_restored_file(self, path: Path) -> None:
         if path.parent == self._release_log.directory:
             self._release_log.add_earlier_file(path)
+        elif path.parent == self._config.thread_directory:
+            self.handle_restored_threads()
 
     def _send_heartbeats(self, sender: Sender) -> None:
         try:
             while True:
                 sender.send_heartbeat()
+                if self._count_stalled_heartbeats() > MAX_STALLED_HEARTBEATS and not self.problem:
+                    self.hand_over("silo_stalled")
                 time.sleep(HEARTBEAT_INTERVAL_S)
         except (OSError, FedanswerError) as error:
             self._end_session(sender, error)
+
+    def _count_stalled_heartbeats(self) -> int:
+        """Return how many have passed since the event loop ran, or during the pending write."""
+        self._loop_stall_count += 1
+        self._write_stall_count = self._write_stall_count + 1 if self._release_log.is_writing else 0
+        with suppress(RuntimeError):  # The loop is closed.
+            self._loop.call_soon_threadsafe(setattr, self, "_loop_stall_count", 0)
+        return max(self._loop_stall_count, self._write_stall_count)
 
     def _end_session(self, sender: Sender | None, error: Exception) -> None:
         with self._changed:
@@ -206,6 +212,7 @@ class Replicator:
             return self._copied_count >= count or self._wait_for_revocation(sender)
 
     def _replicate_records(self, path: Path, records: list[LocatedRecord]) -> OSError | None:
+        self._write_stall_count = 0
         if sender := self._sender:
             try:
                 sender.send_records(path, records)

@@ -1,0 +1,45 @@
+"""Injects the fault that the symbolic link INJECTED_FAULT_LINK names into a silo process.
+
+`EIO` and `hung_disk` affect every durable write, and `ENOSPC` those below INJECTED_DATA_DIRECTORY.
+`hung_loop` blocks the event loop, but no other thread.
+"""
+
+import errno
+import os
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from fedanswer.member.silo.release.gate import Gate
+
+FAULT_LINK = Path(os.environ["INJECTED_FAULT_LINK"])
+
+
+def wait_for_fault_end(blocking_fault):
+    """Block during `blocking_fault`, and return the fault after it, if any."""
+    with suppress(FileNotFoundError):
+        while (fault := FAULT_LINK.readlink().name) == blocking_fault:
+            time.sleep(0.05)
+        return fault
+    return None
+
+
+def wrap_write(write):
+    def run_write(file, *arguments):
+        if (fault := wait_for_fault_end("hung_disk")) in ("EIO", "ENOSPC"):
+            descriptor = file if isinstance(file, int) else file.fileno()
+            path = Path(f"/proc/self/fd/{descriptor}").readlink()
+            if fault == "EIO" or path.is_relative_to(os.environ["INJECTED_DATA_DIRECTORY"]):
+                raise OSError(number := getattr(errno, fault), os.strerror(number))
+        return write(file, *arguments)
+
+    return run_write
+
+
+def handle_tick(gate, monotonic_s, original=Gate.handle_tick):
+    wait_for_fault_end("hung_loop")
+    original(gate, monotonic_s)
+
+
+os.pwrite, os.fsync, os.fdatasync = map(wrap_write, (os.pwrite, os.fsync, os.fdatasync))
+Gate.handle_tick = handle_tick
