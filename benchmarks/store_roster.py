@@ -218,10 +218,10 @@ def main():
         help="every silo appends COUNT entries of BYTES, starting within SPREAD_S",
     )
     parser.add_argument("--head-bytes", type=int, default=50_000, help="of a ledger's checkpoint")
-    parser.add_argument("--root-count", type=int, default=24)
-    parser.add_argument("--answer-bytes", type=int, default=12_500)
-    parser.add_argument("--answer-rate", type=int, default=2000)
-    parser.add_argument("--batch-rate", type=float, default=400, help="saves per second")
+    parser.add_argument("--root-count", type=int, default=33)
+    parser.add_argument("--answer-bytes", type=int, default=13_000)
+    parser.add_argument("--answer-rate", type=int, default=3000)
+    parser.add_argument("--batch-rate", type=float, default=600, help="saves per second")
     parser.add_argument(
         "--history-s", type=float, default=20, help="of saves before the cold start"
     )

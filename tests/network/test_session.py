@@ -163,6 +163,15 @@ def test_renewal_loses_no_message_and_extends_the_session():
     assert len(pair.messages) == sent_count > 0
 
 
+def test_links_that_open_together_renew_at_different_times():
+    pairs, renewal_counts = [SessionPair().connect() for _ in range(64)], []
+    for share in (0.24, 0.375, 0.51):
+        for pair in pairs:
+            pair.initiator.handle_tick(pair.now_s + share * SESSION_LIFETIME_S)
+        renewal_counts.append(sum(bool(pair.frames) for pair in pairs))
+    assert 0 == renewal_counts[0] < renewal_counts[1] < renewal_counts[2] == len(pairs)
+
+
 @pytest.mark.parametrize("direction", [1, -1])
 def test_session_expires_without_renewal(direction):
     pair = SessionPair().connect()

@@ -7,7 +7,7 @@ from collections.abc import Callable
 OLDEST_GENERATION = 2
 MAX_COLLECTION_S = 0.004
 # A frozen cycle, such as a link that has closed since, is collected only after an unfreeze.
-MAX_FREEZE_COUNT, MAX_FROZEN_S = 16, 600.0
+MAX_FREEZE_COUNT, MAX_FROZEN_S = 64, 600.0
 
 
 class HeapFreezer:

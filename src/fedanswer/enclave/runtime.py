@@ -103,6 +103,7 @@ class _ListenerState:
 
     unauthenticated: ConnectionPool
     policies: HostRequestPacer
+    defers_members: Callable[[], bool]
     large: ConnectionPool = field(default_factory=partial(ConnectionPool, MAX_LARGE_CONNECTIONS))
     # The replays of each encrypted request in progress, by its tag.
     replays: dict[bytes, list[HostRequest]] = field(default_factory=dict)
@@ -110,7 +111,7 @@ class _ListenerState:
     member_budgets: dict[bytes, WorkBudget] = field(default_factory=dict)  # By the same key.
     # A new connection costs nothing, so the large frames of all handshakes share one budget.
     handshake_budget: WorkBudget = field(default_factory=partial(WorkBudget, MAX_FRAME_DELAY_S))
-    handshakes: SliceQueue = field(default_factory=SliceQueue)
+    deferred: SliceQueue = field(default_factory=SliceQueue)
 
 
 class _InboundConnection(PacedLink):
@@ -139,8 +140,11 @@ class _InboundConnection(PacedLink):
         return self._budget
 
     def get_queue(self, kind: int) -> SliceQueue | None:
-        is_handshake = not (self._is_established or kind in self._host_handlers)
-        return self._state.handshakes if is_handshake else None
+        if self._is_established:
+            is_deferred = self._state.defers_members() and self.peer.role == "member"
+        else:
+            is_deferred = kind not in self._host_handlers  # A handshake.
+        return self._state.deferred if is_deferred else None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -290,8 +294,12 @@ class Enclave:
         get_status: Callable[[], EnclaveStatus],
         host_handlers: HostHandlers | None = None,
         get_silo_metrics: Callable[[], dict[str, dict[str, float]]] = dict,
+        defers_members: Callable[[], bool] = bool,
     ) -> None:
-        """Accept links from members and approved enclaves; `handler` must check `link.peer`."""
+        """Accept links from members and approved enclaves; `handler` must check `link.peer`.
+
+        While `defers_members` returns True, members' frames get only a share of the event loop.
+        """
 
         def send_status(request: HostRequest) -> None:
             status = get_status()
@@ -309,7 +317,7 @@ class Enclave:
         # The other half of the descriptors is for attested links and files.
         max_size = min(MAX_UNAUTHENTICATED_CONNECTIONS, get_descriptor_limit() // 2)
         policies = HostRequestPacer(lambda request: handlers[request.kind](request))
-        state = _ListenerState(ConnectionPool(max_size), policies)
+        state = _ListenerState(ConnectionPool(max_size), policies, defers_members)
         self._pool_ticker = start_supervised_task(state.unauthenticated.tick_forever)
         handlers: HostHandlers = {
             HostKind.STATUS: send_status,

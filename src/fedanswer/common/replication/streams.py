@@ -6,6 +6,7 @@ and silo boot, so that one member's streams sort in boot order.
 
 import hashlib
 import hmac
+from functools import lru_cache
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -86,6 +87,7 @@ def get_answer_stream(boot_key: bytes) -> bytes:
     return _ANSWER_TAG + compute_digest(boot_key)[: LOCATOR_SIZE - _INDEX_BYTES]
 
 
+@lru_cache(maxsize=4096)
 def get_ledger_prefix(member: str) -> bytes:
     return (_LEDGER_TAG + compute_digest(member.encode()))[:LEDGER_PREFIX_BYTES]
 

@@ -26,7 +26,7 @@ from fedanswer.enclave.runtime import Enclave
 from fedanswer.enclave.store.archiver import Archiver
 from fedanswer.enclave.store.file_log import RETAINED_PREFIX, FileLog
 from fedanswer.enclave.store.replica import BatchOutput, Replica
-from fedanswer.enclave.store.request_queue import RequestQueue
+from fedanswer.enclave.store.request_queue import MAX_MEMBER_REQUESTS_PER_BATCH, RequestQueue
 from fedanswer.enclave.store.storage import SNAPSHOT_INTERVAL_BYTES, Storage
 from fedanswer.enclave.store.write_quota import WriteQuota
 
@@ -105,6 +105,10 @@ class StoreService:
     def handle_close(self, link: Link) -> None:
         self._dialed_slots.pop(link, None)
         self._heartbeats.pop(link, None)
+
+    def has_member_backlog(self) -> bool:
+        """Decoding thousands of further requests now would only delay the saves."""
+        return self._queue.member_request_count >= MAX_MEMBER_REQUESTS_PER_BATCH
 
     def get_status(self) -> EnclaveStatus:
         disk = shutil.disk_usage(self._data_directory)
@@ -324,7 +328,7 @@ async def serve_store(enclave: Enclave) -> None:
         archiver = Archiver(replica, log, config.archive) if config.archive else None
         service = StoreService(replica, data_directory, archiver)
         log.handle_deletion = retained_log.handle_deletion = service.restart_scrubber
-        await enclave.listen(service, service.get_status)
+        await enclave.listen(service, service.get_status, defers_members=service.has_member_backlog)
         for address in config.store_addresses:  # A peer's evidence states its slot.
             if address != config.listen_address:
                 enclave.network.dial(address, "store", service)

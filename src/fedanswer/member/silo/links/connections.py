@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -134,9 +135,16 @@ class Connections:
             except FedanswerError:
                 pass  # The status shows the missing links, and `silo doctor` the cause.
             interval_s = POLL_INTERVAL_S if self._connections else FIRST_POLL_INTERVAL_S
-            if all(each.is_open for each in self._connections.values()):
+            if self._has_most_links():
                 interval_s = self._stretch_interval(interval_s)
             await asyncio.sleep(interval_s * random.uniform(0.75, 1.25))
+
+    def _has_most_links(self) -> bool:
+        """Dialers retry by themselves, so one enclave's failure need not load the coordinators."""
+        margins = Counter[str]()
+        for (role, _), connection in self._connections.items():
+            margins[role] += 1 if connection.is_open else -1
+        return min(margins.values(), default=0) > 0
 
     async def _apply_directory(self, directory: Directory) -> None:
         entries = [*directory.stores, *directory.aggregators][:MAX_ENCLAVES]
