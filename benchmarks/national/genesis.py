@@ -63,7 +63,10 @@ def wait_for_enclaves(topology: Topology, timeout_s: float = START_TIMEOUT_S) ->
             statuses = await asyncio.gather(
                 *(fetch_enclave_status(address, STATUS_TIMEOUT_S) for address in addresses)
             )
-            states = Counter(each.waiting_for.split(":")[0] or each.state for each in statuses)
+            causes = (
+                (each.state != "ready" and each.waiting_for) or each.state for each in statuses
+            )
+            states = Counter(cause.split(":")[0] for cause in causes)
             silo_count = min(
                 sum(each.silo_metrics.get("silo_connected", {}).values())
                 for each in statuses[: len(aggregators)]
