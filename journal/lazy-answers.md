@@ -62,12 +62,14 @@ An account with 800 holders takes 1.2 ms, against 2.2. What remains is about 1.4
 When every member asked for it, p99 was 9 to 10 s. In a replay, the roots and stores were not the cause: the load's client processes fell 2 to 3 s behind their schedule. Their checker reads every field of both answers, which was 77% of their samples.
 `ask` itself takes 40 µs to expand an answer, whatever its holders. Each holder had nine lists, and the lines that allocate them had the most samples, since a first answer survives collections while it waits for its second.
 
-Matches are now built by column, and share equal lists, which leaves two for each holder. The JSON of 512 recorded answers and of random replies is unchanged. Two alternating runs on a busy machine, in CPU µs:
+Matches are now built by column, and share equal lists, which leaves two for each holder. The JSON of 512 recorded answers and of random replies is unchanged. Three runs that alternate within one process, on a busy machine:
 
-| 800 holders | Before | Now |
-|---|---|---|
-| Reading `matches` | 1,955, 1,483 | 1,226, 1,217 |
-| The checker, with the last 150 answers alive | 8,498, 7,763 | 4,562, 6,457 |
-| Reading `matches`, mean of the mix | 160, 146 | 163, 155 |
+| CPU µs | Before | Now | Ratio |
+|---|---|---|---|
+| Reading `matches` of 800 holders | 2,581, 2,728, 2,202 | 2,054, 2,092, 1,760 | 0.8 |
+| The checker, while 150 such answers are alive | 8,574, 11,074, 7,616 | 4,933, 5,786, 4,179 | **0.55** |
+| Reading `matches`, mean of the mix at 2,700 | 203, 193, 231 | 198, 186, 220 | 0.96 |
+
+Columns were hardly faster than the loop that they replaced. The gain is the collector's.
 
 A list of 800 objects cannot be read in constant time, and the documented type is a list. A third of the checker's remaining time is the text and the JSON that it hashes. A member's own client reads one such answer, and a process of the load about a hundred.

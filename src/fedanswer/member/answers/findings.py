@@ -44,6 +44,7 @@ _FLAG_VALUES = (
     [ROLES[flags >> ROLE_SHIFT & ATTRIBUTE_MASK] for flags in range(256)],
     [DISPOSITIONS[flags >> DISPOSITION_SHIFT & ATTRIBUTE_MASK] for flags in range(256)],
 )
+_NO_DETAILS = Details([], [], [])
 _NO_EXCERPT_REASONS: dict[int, NoExcerptReason] = {
     PassageKind.PADDING: "citation_limit",
     PassageKind.EXCERPT: "excerpt_limit",
@@ -78,7 +79,8 @@ class _Expansion:
     @cached_property
     def _columns(self) -> CitationColumns:
         record = self._record
-        columns = read_citations(record.findings, self._details, record.format_version)
+        details = _NO_DETAILS if record.findings.citations else self._details
+        columns = read_citations(record.findings, details, record.format_version)
         is_truncated = record.format_version >= 6 and columns.omitted_count
         return add_derived_citations(columns, record) if is_truncated else columns
 
@@ -90,9 +92,8 @@ class _Expansion:
     def matches(self) -> list[Match]:
         if not (grades := unpack_column(self._record, 0)):
             return []
-        return list_matches(
-            self._record, grades, self._columns, self._details.subjects, self._policy
-        )
+        findings = self._details.subjects if self._record.query.subjects else []
+        return list_matches(self._record, grades, self._columns, findings, self._policy)
 
     @cached_property
     def not_searched(self) -> list[NotSearched]:

@@ -11,7 +11,8 @@ from fedanswer.common.protocol.requests import AnswerRecord
 T = TypeVar("T")
 
 _CELLS_PER_BYTE = 4
-_MAX_SPARSE_SHARE = 0.1  # Of the cells that are searched for one by one.
+# If the first cells that are found lie closer together, one pass over all is faster.
+_SAMPLE_COUNT, _MIN_SPARSE_DISTANCE = 32, 10
 _TABLES = [bytes(byte >> 2 * index & 3 for byte in range(256)) for index in range(_CELLS_PER_BYTE)]
 
 
@@ -39,11 +40,11 @@ def _create_table(values: tuple[int, ...]) -> bytes:
 
 def find_silos(cells: bytes | bytearray, *values: int) -> list[int]:
     """Return the silos whose cell is one of the non-zero `values`, in roster order."""
-    if sum(map(cells.count, values)) > _MAX_SPARSE_SHARE * len(cells):
-        return list(compress(range(len(cells)), cells.translate(_create_table(values))))
     silos = []
     for value in values:
         silo = -1
         while (silo := cells.find(value, silo + 1)) >= 0:
             silos.append(silo)
+            if len(silos) == _SAMPLE_COUNT and silo < _SAMPLE_COUNT * _MIN_SPARSE_DISTANCE:
+                return list(compress(range(len(cells)), cells.translate(_create_table(values))))
     return sorted(silos)
