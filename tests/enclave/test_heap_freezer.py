@@ -4,8 +4,8 @@ from itertools import count
 
 import pytest
 
-from fedanswer.enclave import heap_freezer
-from fedanswer.enclave.heap_freezer import MAX_COLLECTION_S, MAX_FREEZE_COUNT, HeapFreezer
+from fedanswer.common import heap_freezer
+from fedanswer.common.heap_freezer import MAX_COLLECTION_S, MAX_FREEZE_COUNT, HeapFreezer
 
 
 class Cycle:

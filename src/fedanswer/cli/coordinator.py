@@ -1,5 +1,6 @@
 """`fedanswer coordinator`."""
 
+import gc
 from pathlib import Path
 from typing import Annotated
 
@@ -8,6 +9,7 @@ import typer
 from fedanswer.cli.application import create_app
 from fedanswer.cli.spares import SpareAggregatorsOption, SpareStoresOption
 from fedanswer.common.config import read_config, write_config
+from fedanswer.common.heap_freezer import HeapFreezer
 from fedanswer.common.logs import run_service
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.operator.coordinator.server import Coordinator
@@ -43,4 +45,5 @@ def create_config(
 @app.command("run")
 def run_coordinator(config: ConfigOption) -> None:
     """Serve in the foreground until SIGTERM."""
+    gc.callbacks.append(HeapFreezer().handle_collection)
     run_service(Coordinator(read_config(config, CoordinatorConfig)).serve)

@@ -18,6 +18,7 @@ from fedanswer.common.attestation.nitro import read_own_document
 from fedanswer.common.config import parse_address
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import FedanswerError, ProtocolError, RefusalError
+from fedanswer.common.heap_freezer import HeapFreezer
 from fedanswer.common.logs import log_error, log_event, run_service
 from fedanswer.common.network.links import Link, LinkHandler, Network
 from fedanswer.common.network.session import Identity
@@ -37,7 +38,6 @@ from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES, 
 from fedanswer.common.protocol.requests import REQUEST_CAPACITIES, SESSION_HEADER_BYTES
 from fedanswer.common.tasks import start_supervised_task, start_task
 from fedanswer.common.work_pacer import WorkBudget
-from fedanswer.enclave.heap_freezer import HeapFreezer
 from fedanswer.enclave.paced_link import PacedLink, SliceQueue
 from fedanswer.enclave.request_pacer import RequestPacer
 

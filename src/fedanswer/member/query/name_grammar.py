@@ -117,7 +117,7 @@ def _get_english_symbol(word: Word) -> str:
     return "z" if word.frequencies.surname > 2e-5 else "w"
 
 
-@lru_cache(maxsize=1 << 16)
+@lru_cache(maxsize=1 << 13)  # As for `get_word`.
 def get_symbols(text: str) -> str:
     """Return the symbols of `text` without its case, with it, and at the start of a sentence."""
     word = get_word(text)
