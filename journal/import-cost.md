@@ -120,3 +120,41 @@ then found one wrong cue in 60,000 texts: the scanner reads the last period of `
 
 The remaining 470 µs of Python are about 1,000 calls, of which none takes 15 µs. Default-deny is 190. Compiling it was not attempted: its decisions call the address parser, the word
 frequencies and about 40 expressions, and a compiled path for only the simple tokens would state each rule twice.
+
+## One pass for all rules
+
+The plan was to tokenize once, and to run a rule only on the sentences that can trigger it. **It gave 7%, and the target of 3 is missed.** The profile says why: the cues above had already done that.
+The remaining time is spent on sentences that do trigger a rule. A complaint of 1,820 bytes has 330 words, 4.5 groups of numerals and 1.7 masks, mostly in citations of statutes, and half of all complaints are scanned again after masking.
+
+Sampled µs a complaint, on one busy core, where 0.4.0 takes about 900 and the target is 300:
+
+| Stage | Before | After | Limit, and how it was counted |
+|---|---|---|---|
+| Compiled: classifier, with fragments and rescoring | 113 | 100 | About 20: one mispredicted branch and two cache misses a word |
+| Compiled: scanner, both scans | 92 | 83 | About 15, likewise |
+| Compiled: mentions, chunks, terms, index, compression | 125 | 120 | About 60, of which compression is 20 |
+| Python: default-deny | 270 | 220 | |
+| Python: all else | 385 | 350 | |
+| All | 985 | 875 | 300 |
+
+So the compiled passes alone use the whole budget. The four tokenizers together take under 45 µs, so sharing one could save 3%. All regular expressions take 110 µs in 95 calls, and the slowest 7.4. The kernel has 0.5% of the samples.
+A factor of 3 needs all of disclosure compiled, about 7,000 lines with some 300 expressions, and then the compiled passes at a third of their cost.
+
+Each change alone, from the same two profiles, which differ by about 5% for unchanged code:
+
+| Change | Before | After |
+|---|---|---|
+| The sentence pass marks possible run-on sentences, and a table skips its plain characters | 30 | 19 |
+| A sentence is searched for fragments only if one of its words can name the bank's own matter | 19, and 19 of scoring | 13, and scoring in proportion |
+| The scan after masking omits chains and cues | 92 | 83 |
+| Sentences stay columns, and become no tuples | 9 | 5 |
+| Default-deny: structs for named tuples, no second search for a digit, cached labels, no search that a short code cannot match | 270 | 220 |
+
+`experiments/import_turns.py` gives 758 against 703 µs for all of them, beside a new rule that costs a little. Disclosed text, masks, sentences and terms were equal for 47,373 texts: complaints, calls, the tests' inputs and 25,000 mutations of them.
+
+Not built: a cache of the classifier's words, since its keys can be made to collide, and one text could then hide a word of another; and a cache of decisions by their context, which would gain only on this corpus's form letters.
+
+### Commands
+
+`benchmarks.interfaces` showed the worst gap in `fedanswer silo retract`: 597 ms, against 14 through the SDK. Every `silo` command loaded numba for one list of field names, and all the readers for their options.
+Without them, its start takes 260 to 310 ms of CPU time, against 720 to 820. Python, typer with pydantic, asyncio and cryptography are the rest.

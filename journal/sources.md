@@ -107,8 +107,39 @@ Figures are µs of CPU time a row, from single runs under varying load.
 At 1M documents the ratio is now 0.17 and 0.20. The silo's growth was the first import's merges: 190 to 690 MiB while they run, and 8 to 34 MiB after them.
 Up to 19 unchanged batches could also wait for their commits, and now 3 can.
 
-A CSV file misses the target by far (0.99 at 500,000 rows), because its reader limits both imports. It reads each row twice, since a legend below the rows marks them all,
-and that alone exceeds the budget. Sending only digests was not built: it spares the silo, and the client is as slow. Remembering raw rows would skip the checks between rows.
+A CSV file still missed the target by far (0.99 at 500,000 rows), because its reader limited both imports.
+
+### Skipping rows before they are parsed
+
+The limit is reading and hashing the bytes: about 0.3 µs for a row of 650 bytes. Python's CSV parser alone takes 4 µs, and a table is read twice. A faster reader would also shorten the first import,
+so no reader can hold the ratio. The silo therefore keeps, for each source, the hash of each raw row with the key and digest of the document that it became (`ingest/row_cache.py`).
+It offers only the rows whose digest the store still has, and the client drops those unparsed (`importers/row_filter.py`).
+
+| Risk | Answer |
+|---|---|
+| Other options, header, path marking or release | They seed the hash. Disclosure settings change no digest. |
+| A retraction, deletion, feed or recovery since | The store's digest differs, or the silo offers no row |
+| Rules that read adjacent rows | The first and last row of each run are still read, as the context of a diff is |
+| Rules that compare the rows of one key | A row is cached only if its key was unique. If a converted row then has a skipped one's key, the client repeats the import whole. Until then a snapshot has applied only markings. |
+| A legend or a further header, anywhere | It is an unknown row, so the preview sees it and turns the filter off |
+| Records split by the parity of quotes, and not by the parser | A row gets its hash only if the parser read the same lines |
+| A notice that a row causes | That row is not cached. If it is deleted, a notice that is given once can be missing although other rows would cause it. |
+
+Rejected: hashes of blocks, since 1% of edits would spoil half of all blocks of 64 rows; and a hash in each document, since a new release would then rewrite them all.
+
+µs of the client's CPU time for an unchanged row, on 3 cores of a shared machine:
+
+| Change | Before | After |
+|---|---|---|
+| The cache: generated CSV; JSON Lines | 50; 5 | 2.5; 2.2 |
+| The cache: complaints with a bank's columns, CSV | 280 | 8, of which 5 split lines |
+| The silo's CPU time | 4.6 | 0.4 to 0.6 |
+| Parquet reads a column as a dictionary only if that has a long value. Arrow had added each row group's texts to it, and the client's peak was 900 MiB. | 19 | 6, of which 3 decode pages |
+
+The first import gained too. A time such as `3/14/2026 9:30` no longer goes through dateutil, and the other changes spare a `RETURNING` clause and lists for each row: together from 233 to between 87 and 132 µs a complaint.
+The main pass repeats the preview's selection if that is under 32 MB. Otherwise it reads the file again, which doubles the cost.
+
+Comparing 200 seeded histories with a full read found no difference in what was stored. Review found two that they lacked: a replayed preview hid a truncated gzip file, and a header that only the main pass recognizes failed the repeated import too.
 
 ## Limits that no fix can remove
 

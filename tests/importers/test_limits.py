@@ -19,6 +19,12 @@ def write_repeated_text():
     return write_parquet({"text": column}, compression="zstd", store_schema=False)
 
 
+def write_late_repeated_text():
+    """The first row of the column is short, and its dictionary is not."""
+    column = pyarrow.DictionaryArray.from_arrays([0] + [1] * 5000, ["a", "word " * 200_000])
+    return write_parquet({"text": column}, compression="zstd", store_schema=False)
+
+
 def write_nested_zip():
     inner = create_zip({f"{index}.txt": "a" for index in range(900)})
     return create_zip(
@@ -39,6 +45,7 @@ OVERSIZED_FILES = {
         create_mail(attachments={"a.zip": create_zip({"a.txt": bytes(2**24)})})
     ),
     "a.parquet": write_repeated_text,
+    "late.parquet": write_late_repeated_text,
     "rows.parquet": lambda: write_parquet({"text": pyarrow.repeat("a", 2_000_000)}),
 }
 

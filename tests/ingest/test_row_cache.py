@@ -78,7 +78,7 @@ def import_snapshot(machine, path, mode="use", **options):
             session.import_batches(changes[i : i + 120] for i in range(0, len(changes), 120))
             session.finish_import(len(rejections), known_rows.encode_skipped_rows())
     except FedanswerError as error:
-        if (code := error.code) == FULL_READ_REQUIRED:
+        if (code := error.code) == FULL_READ_REQUIRED and mode == "use":
             return import_snapshot(machine, path, "rebuild", **asdict(options))[0], None
     machine.record_imports()
     store = machine.collection.store
@@ -169,6 +169,16 @@ def test_identical_rows_are_skipped(compare_imports, tmp_path):
     path = write_export(tmp_path / "a.csv", (rows := create_rows()) + rows[100:])
     compare_imports(path, column_map=(("id", ""),))
     assert compare_imports(path, column_map=(("id", ""),)) > 200
+
+
+def test_header_that_only_the_main_pass_finds(compare_imports, tmp_path):
+    """It follows a gap only once the two fragments are rejected."""
+    rows = create_rows()
+    rows[100:100] = ["", "N5002,A broken", "line,1,Y,1/2/2026", "Branch,Seen,Text,Privileged,Date"]
+    compare_imports(write_export(tmp_path / "a.csv", create_rows()))
+    for _ in range(2):
+        assert compare_imports(write_export(tmp_path / "a.csv", rows)) == 0
+    compare_imports(write_export(tmp_path / "a.csv", create_rows()))
 
 
 def mutate_rows(generator, rows):

@@ -276,8 +276,9 @@ def _read_records(
                 yield source.reject_row(row_number, row)
                 yield from _list_restrictions(source, columns, getattr(row, "rows", ()))
             elif tracker.advance_to_row(cells := _trim_cells(row)) and cells != names:
-                if row_filter and row_filter.is_active:  # The file changed after its preview.
-                    raise create_full_read_error("the table has a further header")
+                if row_filter and row_filter.is_active and row_filter.has_known_rows:
+                    raise create_full_read_error("the preview missed a further header")
+                row_filter = None  # The rows' hashes cover only the first header.
                 check_header(header := row)
                 source.add_notice("further_header", f"row {row_number} is read as a header")
                 break
@@ -296,7 +297,8 @@ def _read_records(
                         group.fill_markings(cells)
                     change = _convert_row(source, columns, cells)
                     if (
-                        type(row) is HashedRow
+                        row_filter
+                        and type(row) is HashedRow
                         and type(change) is Document
                         and source.notice_count == notice_count
                         and (len(names) == 1 or not tracker.is_at_gap)
