@@ -1,4 +1,4 @@
-"""One large silo's searches under the national mix, open-loop, in a batch every 50 ms.
+"""One large silo's searches under the national mix, open-loop, in a batch every 100 ms.
 
 DIRECTORY is that of `benchmarks.silo_load`. With --copy-count, each segment is searched that many
 times, which emulates a larger silo. The copies share memory, so the result is optimistic.
@@ -29,7 +29,7 @@ from fedanswer.workload import national
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import generate_questions
 
-TICK_S = 0.05
+TICK_S = 0.1
 
 
 def create_schedule(consortium: Consortium, options: argparse.Namespace) -> list[Batch]:
