@@ -73,3 +73,8 @@ The first attempt failed to start, because the sampler interrupted itself while 
 
 Roots and leaves are now separate processes, slow silos cause no resends, second answers hold only the late replies, and three stores serve 11 machines. One machine has neither these machines' steal nor their network.
 **Does the service now carry 1,000 queries/s without collapsing, and which phase is then the longest?** The silos get 45 machines, so that a machine that loses 40% of its CPUs can still keep up.
+
+## The question for the fifth run
+
+The machines wait for each other's bursts, and a shorter tick trades those for more frames, whose cost only these machines show. **Which tick gives the lowest p99, and do starved silos now catch up within 3 s?**
+The instrumented build changes its tick every 20 s by the wall clock, so that all variants meet the same machines and one burst each time. Five stores replace three, since a save then survives two stalled machines.
