@@ -8,21 +8,30 @@ Its rules were made for a quorum of 20 ms and one batch at a time. At 2,700 memb
 - A backlog left only when all of it fitted, and a "delayed" batch let no partial one overlap. That is stop-and-wait, at about 60 queries/s a root.
 - The same minimum, 945 in all, was too large for a service that has lost most of its capacity. Every batch then timed out.
 
-Above 256 members the target is now 0.62 s at this size, any free part of the window is used, and its minimum is 270. It starts at its maximum, and falls to twice the outstanding cost at the first slow batch.
+Above 256 members the target is now 0.62 s at this size, any free part of the window is used, and a root's window is 8 to 96. It starts at its maximum, and falls to twice the outstanding cost at the first slow batch.
 
 `python -m journal.experiments.national_admission` puts 30 production queues before one shared queue of fixed capacity, with 1,500 queries/s for 30 s. One root gets a tenth of them. It models no CPU, client or retry. One seed; the changes were not run apart.
 
 | Scenario | Answers/s: before; now | Refused | Timed out | Answers' p99, ms | Refusals' p50, ms |
 |---|---|---|---|---|---|
 | Quorum after 250 ms | 1,458; 1,488 | 1,044; **0** | 0; 0 | 685; **428** | |
-| After 400 ms | 1,413; 1,488 | 2,356; **0** | 0; 0 | 846; 608 | |
-| 600 ms later for 3 s | 1,375; 1,477 | 2,382; 163 | 0; 0 | 1,628; 993 | 358; 312 |
+| After 400 ms | 1,413; 1,488 | 2,356; **0** | 0; 0 | 846; 607 | |
+| 600 ms later for 3 s | 1,375; 1,481 | 2,382; 165 | 0; 0 | 1,628; 997 | 358; 293 |
 | Stores stop for 0.5 s | 1,453; 1,488 | 1,063; **0** | 0; 0 | 714; 509 | |
-| Capacity of 1,400 | 1,405; 1,392 | 2,431; 2,372 | 0; 0 | 894; 1,295 | 231; 241 |
-| Capacity of 750 | 748; 749 | 20,910; 21,759 | 0; 411 | 2,228; 2,350 | 606; 210 |
-| Capacity of 400 | **92; 393** | 30,955; 32,172 | 7,677; 2,683 | 2,497; 2,412 | 691; 206 |
+| Capacity of 1,400 | 1,405; 1,389 | 2,431; 2,345 | 0; 0 | 894; 1,248 | 231; 230 |
+| Capacity of 750 | 748; 751 | 20,910; 21,683 | 0; 410 | 2,228; 2,371 | 606; 208 |
+| Capacity of 400 | **92; 392** | 30,955; 32,159 | 7,677; 2,748 | 2,497; 2,388 | 691; 202 |
 
 The price is in the last three rows. Slightly above capacity, answers take 0.4 s longer. A sudden overload of two to four times first fills the large window, and some queries of its first seconds time out.
+
+**The model hid a starved root.** A replay of 2,700 links put three roots on one CPU, and offered 400 queries/s for 25 s. The first version divided a service's window among its roots, so each had 90 to 900, and most of its delay came after the quorum.
+The bounds are now those of one root, and the age of its oldest save counts too. One run each; clients hold bulk calls, so their latencies say little.
+
+| Rules | First answers | Of those, over 3 s in the root | Second answers | Refusals' p50, and maximum, ms |
+|---|---|---|---|---|
+| About those of small rosters | 9,311 | 21 | 6,416 | 545; 2,920 |
+| First version | 9,955 | 414 | 3,895 | 785; 12,952 |
+| **Now** | 9,519 | 0 | 7,618 | 546; 2,904 |
 
 ## The slowest tenth
 

@@ -181,8 +181,8 @@ def test_old_backlog_that_drains_is_not_shed():
     [
         (0.04, 20, (1024, 1024)),
         (0.2, 20, (32, 128)),
-        (0.04, 2700, (2700, 2700)),
-        (0.3, 2700, (270, 540)),
+        (0.04, 2700, (96, 96)),
+        (0.3, 2700, (8, 16)),
     ],
 )
 def test_lagging_event_loop_shrinks_the_window(lag_s, member_count, expected_range):

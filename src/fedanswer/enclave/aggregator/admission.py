@@ -15,7 +15,8 @@ MIN_QUEUED_COST, MIN_LIGHT_QUEUED_COST, MAX_QUEUED_COST = 32, 160, 2048
 STANDING_QUEUE_S, OVERLOAD_QUEUE_S = 1.0, 0.4
 # The window is the cost that awaits a quorum. These sizes are of all aggregators together.
 MIN_SERVICE_COST, INITIAL_SERVICE_COST, MAX_SERVICE_COST = 18, 64, 1024
-MIN_SERVICE_COST_PER_MEMBER, MIN_PACED_COST_PER_MEMBER, MAX_SERVICE_COST_PER_MEMBER = 0.35, 0.1, 1
+MIN_SERVICE_COST_PER_MEMBER = 0.35
+MIN_PACED_COST, MAX_PACED_COST = 8, 96  # Of one root of a large roster, whatever their number.
 TARGET_BATCH_DURATION_S = 0.35  # Until the quorum. A large roster adds its `fan_out_s`.
 # After its quorum, an answer needs several iterations of the event loop, which load lengthens.
 SAVE_ITERATION_COUNT, FREE_LAG_S = 6, 0.05
@@ -65,7 +66,7 @@ class AdmissionQueue(Generic[E]):
         self._loop_lag_s = 0.0
         self._delayed_batch_count = 0  # In a row.
         self._filling_until_s = -math.inf
-        self._outstanding_cost, self._is_paced = 0, False
+        self._outstanding_cost, self._save_delay_s, self._is_paced = 0, 0.0, False
         self.root_count = root_count
         self.set_member_count(1)
 
@@ -76,11 +77,11 @@ class AdmissionQueue(Generic[E]):
         # Long ticks fill a large roster's batches, and leaves merge those of all roots.
         was_paced, self._is_paced = self._is_paced, member_count > MAX_SMALL_ROSTER
         self._slack_s = self.fan_out_s * self._is_paced
-        min_share = MIN_PACED_COST_PER_MEMBER if self._is_paced else MIN_SERVICE_COST_PER_MEMBER
-        min_cost = max(MIN_SERVICE_COST, min_share * member_count)
-        max_cost = max(MAX_SERVICE_COST, MAX_SERVICE_COST_PER_MEMBER * member_count)
+        min_cost = max(MIN_SERVICE_COST, MIN_SERVICE_COST_PER_MEMBER * member_count)
         self._min_window = max(min_cost / self.root_count, 1)
-        self._max_window = max_cost / self.root_count
+        self._max_window = MAX_SERVICE_COST / self.root_count
+        if self._is_paced:
+            self._min_window, self._max_window = MIN_PACED_COST, MAX_PACED_COST
         self._window = max(self._window, self._min_window)
         if self._is_paced and not was_paced:
             self._window = self._max_window
@@ -175,7 +176,8 @@ class AdmissionQueue(Generic[E]):
         free_cost = self._window - (0 if is_overdue else outstanding_cost)
         budget = min(free_cost, MAX_BATCH_REPLY_COST / silo_count)
         batch: list[E] = []
-        save_delay_s, self._outstanding_cost = save_delay_s - self._slack_s, outstanding_cost
+        self._outstanding_cost, self._save_delay_s = outstanding_cost, save_delay_s
+        save_delay_s -= self._slack_s
         if save_delay_s >= MAX_SAVE_DELAY_S:
             is_due = save_delay_s < MAX_LIGHT_SAVE_DELAY_S and now_s > self._sent_at_s + MAX_FILL_S
             if is_due and budget > 0 and self.entries.get_cost("light"):
@@ -250,7 +252,8 @@ class AdmissionQueue(Generic[E]):
         max_factor = 1.5 if self._is_window_full or self._is_paced else 1
         # A small roster's smaller batches would cost more for each query.
         if self._is_paced or self._window > MAX_BATCH_QUERIES:
-            duration_s += SAVE_ITERATION_COUNT * max(self._loop_lag_s - FREE_LAG_S, 0)
+            lag_s = SAVE_ITERATION_COUNT * max(self._loop_lag_s - FREE_LAG_S, 0)
+            duration_s += max(lag_s, self._save_delay_s * self._is_paced)
         factor = min(math.sqrt(target_s / max(duration_s, 0.001)), max_factor)
         if self._is_paced and factor < 1:  # An unused part of the window would delay its effect.
             self._window = min(self._window, max(2 * self._outstanding_cost, self._min_window))
