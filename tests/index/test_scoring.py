@@ -83,6 +83,8 @@ def test_pruned_rankings_equal_exhaustive_rankings(
         collection.retract_documents([f"a{index}" for index in range(0, document_count, 7)])
         with ThreadPoolExecutor(2) as executor:
             searches = [Search(encode_plans(plans), top_k) for top_k in (1, 10)]
+            for search in searches:
+                search.get_field("rankings")[:] = 0  # The ranks beyond the asked page are not set.
             list(executor.map(lambda search: collection.run_search(search, math.inf), searches))
         for search in searches:
             actual = {name: search.get_field(name).copy() for name in ("rankings", "outcomes")}
