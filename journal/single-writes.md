@@ -17,8 +17,8 @@ Both take a few milliseconds of CPU time, and the floor is one durable write at 
 
 Rows 2 to 5 were measured together. On one silo, an import's median fell from 32 to 22 ms, and the silo's CPU time for an import and a retraction from 21.6 to 18.8 ms.
 
-A later step took a silo's CPU time for an import from 12.3 to 10.3 ms (one alternating pair of 150 calls, 5 ms apart). Each import had started a thread, which mapped every workspace again, and many lookups ran numpy on empty arrays.
-The same lookups left a retraction at 6 ms. It runs on cold caches, in several threads: the interpreter has 55% of the samples, the kernel 19% and numpy 7%. No step is above a fifth, so only fewer layers would cut it.
+A later step took a silo's CPU time for an import from 10.8, 10.0 and 11.5 ms to 9.1, 9.9 and 9.1 (alternating runs of 150 calls, 5 ms apart). Each import had started a thread, which mapped every workspace again, and many lookups ran numpy on empty arrays.
+The same lookups did not change a retraction: 5.7, 5.4 and 4.9 ms against 5.2, 5.8 and 4.7. It runs on cold caches, in several threads: the interpreter has 55% of the samples, the kernel 19% and numpy 7%. No step is above a fifth, so only fewer layers would cut it.
 A deletion now also subtracts from a segment's counts by source, where the next import had counted the whole segment again.
 
 ## With 120 silos

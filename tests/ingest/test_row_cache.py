@@ -113,9 +113,9 @@ def test_unchanged_rows_are_skipped_after_a_restart(compare_imports, machine, tm
     path = write_export(tmp_path / name, rows := create_rows())
     assert compare_imports(path) == 0
     machine.start_silo()
-    assert compare_imports(path) > 70
+    assert compare_imports(path) > 120
     rows[100][3], rows[108][3], rows[150][1] = "Y", "N", "Edited."
-    assert compare_imports(write_export(path, rows[:170] + rows[171:])) > 60
+    assert compare_imports(write_export(path, rows[:170] + rows[171:])) > 110
 
 
 @pytest.mark.parametrize("name", ["a.csv", "a.jsonl", "a.parquet"])

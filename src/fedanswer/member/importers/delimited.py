@@ -45,8 +45,8 @@ def read_rows(source: Source) -> Rows:
     body = chain(first_lines[header_lines.stop :], lines)
     reread_body = islice(_reread_text(source).read_lines(), header_lines.stop, None)
     row_filter = RowFilter[tuple[int, list[str]]](source, delimiter)
-    feed = _LineFeed(body, header_lines.stop, row_filter, delimiter)
-    preview = _LineFeed(reread_body, header_lines.stop, row_filter, delimiter, main_feed=feed)
+    feed = _LineFeed(body, header_lines.stop, row_filter, delimiter != "\t")
+    preview = _LineFeed(reread_body, header_lines.stop, row_filter, False, main_feed=feed)
     rows, reread_rows = (_split_rows(each, delimiter, len(header)) for each in (feed, preview))
     layout = find_layout(header, source.options.column_map)
     rows = _reject_shifted_rows(layout, _reject_fragments(layout, rows))
@@ -201,7 +201,7 @@ class _LineFeed:
     lines: Iterator[str]
     line_number: int
     row_filter: RowFilter[tuple[int, list[str]]]
-    delimiter: str
+    has_quoting: bool  # Databases write TSV without it, so those quotes need not be balanced.
     main_feed: "_LineFeed | None" = None
     record_lines: list[str] = field(default_factory=list)
     hashed_lines: Sequence[str] = ()
@@ -218,8 +218,7 @@ class _LineFeed:
             self.line_number += 1
             record_lines.append(line)
             yield line
-        # Databases write TSV without quoting, so its quotes need not be balanced.
-        blocks = split_records(self.lines, self.line_number + 1, self.delimiter != "\t")
+        blocks = split_records(self.lines, self.line_number + 1, (main_feed or self).has_quoting)
         records = row_filter.preview_rows(blocks) if main_feed else row_filter.filter_rows(blocks)
         for (number, self.hashed_lines), self.row_hash in records:
             if record_lines and number != self.line_number + 1:
@@ -254,6 +253,7 @@ def _split_rows(feed: _LineFeed, delimiter: str, column_count: int) -> Iterator[
             # Two such quotes enclose the rows between them.
             tab_counts = {line.count("\t") for line in record_lines if line.strip()}
             cells = None if tab_counts == {column_count - 1} else cells
+        feed.has_quoting |= cells is not None and len(record_lines) > 1
         if cells is None:
             cause = f"unbalanced quotes in lines {line_number} to {feed.line_number}"
             rows = (_split_unbalanced_line(line, delimiter) for line in record_lines)
