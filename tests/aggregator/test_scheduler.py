@@ -57,3 +57,9 @@ def test_idle_root_sends_at_once_and_a_busy_one_on_the_tick():
     pacer = TickPacer()
     assert [pacer.add_query(0, 120, 5) for _ in range(20)] == [True] * 8 + [False] * 12
     assert all(pacer.add_query(2 + index / 7, 120, 5) for index in range(100))
+
+
+def test_small_rosters_roots_share_one_batch_of_each_silo():
+    chain = mock.Mock(current=mock.Mock(members=range(120)))
+    schedulers = [BatchScheduler(chain, None, None, float, number) for number in range(3)]
+    assert {each.get_phase_s() for each in schedulers} == {0}

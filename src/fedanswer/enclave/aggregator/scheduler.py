@@ -74,8 +74,9 @@ class BatchScheduler:
         self._due_at_s = -math.inf  # Of the scheduled tick, or else of the last.
 
     def get_phase_s(self) -> float:
-        """Return the wall-clock time of one of this root's ticks."""
-        return self._root_number * get_leaf_tick_s(len(self._chain.current.members))
+        """Return the wall-clock time of one of this root's ticks. A small roster has one phase."""
+        member_count = len(self._chain.current.members)
+        return self._root_number * get_leaf_tick_s(member_count) * (member_count > MAX_SMALL_ROSTER)
 
     def send_due_batches(self) -> None:
         """Call this before long work: a batch that misses the leaves' tick waits for another."""
