@@ -3,14 +3,14 @@
 ## Problem
 
 At 2,700 members one aggregator exchanged every frame of a batch, which took it [about 220 ms](large-rosters.md#what-is-left), and all clients had to agree on whose turn it was.
-More aggregators added throughput, and no speed. Now every aggregator is a root and a leaf. [The architecture](../docs/architecture.md#roots-and-leaves) has the rules.
+More aggregators added throughput, and no speed. Now aggregators are roots and leaves. [The architecture](../docs/architecture.md#roots-and-leaves) has the rules.
 
 ## Decisions
 
 | Question | Options | Choice, and why |
 |---|---|---|
 | What a leaf does | Grade its silos and merge the results; only transpose | Transpose. Grading needs all silos' statistics, so a merge tree needs two barriers. The findings are then equal by construction, and a test compares them. |
-| Process types | Separate leaves; one type | One. The operator adds aggregators, and three silos run the same code as 2,700. The price is that a composition delays its process's leaf, and so every root's batch. |
+| Process types | Separate leaves; one type | One, so three silos run the same code as 2,700. A composition then delayed its process's leaf, so a large roster now [separates the jobs](#slow-is-not-dead). |
 | The tick's phase | Each tier's own timer; the wall clock | The wall clock. Two free timers would add two waits, and a root waits for its worst leaf. A leaf sends a quarter of a tick after the roots. |
 | Who judges lag | The leaf; the root | The root, in arrays. A leaf with few silos has no quorum to compare with. Every root now sends in every tick, so the peers' reports of late silos were deleted. |
 | A silo that is silent at its leaf | Resend after a timeout; challenge it directly | The challenge. A timeout would make every paused silo search its backlog twice, and charge twice if an import came between. |
@@ -130,11 +130,59 @@ Of 13 removed or altered safeguards, seven failed none of the tiers' unit tests:
 Once, 280 real silos of about 15 documents sent compact replies, through three leaves. Holders, references, four pages, `excerpt_silos` and `exclude_exhausted` were right. 48 answers beside other members' hits equalled those asked alone;
 timing was not compared. At 12 queries/s, each aggregator's pause and death refused none of 389 questions, and the slowest took 0.37 s.
 
+## Slow is not dead
+
+With 44 aggregators on machines that lost 5 to 45% of their CPU time to other guests, 8,000 batches caused 11,500 resends. Silos got 2.8 times the frames that the ticks needed, and the service collapsed at 500 queries/s.
+Each root decided alone, by its own delayed clock, which leaves and links had failed. Every difference between roots then split a leaf's batch, and each part had its own reports.
+
+| Decision | Before | Now |
+|---|---|---|
+| A process's job | Both | Above 256 members, 40% of each replica's are only leaves. It is only a routing hint, so either kind can still do the other's work. |
+| A slow leaf | Each root avoided up to half of the leaves | Roots vote in their pings, and the leaf publishes the result. One in eight is avoided at most. |
+| A silent silo | 0.3 s after the root's send | 0.8 s without any response at its leaf, which tells all roots |
+| A broken link | A timeout after the silo's confirmation | The leaf must also have answered two later pings, so it has read its sockets |
+| Roots that differ in a silo | A batch and its reports for each set of silos | One batch, and one report for each root |
+| A slow silo's replies | A report every 0.1 s for each of 25 open batches | Roots say which batches are still urgent. The others get one more report, and those share a frame. |
+
+Together these carried 1,000 queries/s [on separate machines](national-runs.md), with 2 refusals in 114,858 and a p99 of 545 to 756 ms at a root's or leaf's pause or death. They were not run apart there.
+Resends fell to 1,624 for 26,023 batches, which includes those four faults and a provider's outage. A noisier run had 3,362 for 10,783; their cause was not traced.
+
+Removing the root's own challenges was a mistake: a root whose silos had let its last batch expire stayed stalled for good. An idle root now challenges them.
+
+## What each change gained
+
+`python -m journal.experiments.fan_out_share RECORDING leaf|root` runs one aggregator's share of 2,700 members and 1,500 queries/s, with 22 leaves and 33 roots, over real links and without composition.
+One silo in 120 pauses, and 5% are 0.2 to 2 s behind. Cells are for 100 ms, in three alternating runs on a busy machine. Each row adds to the one above.
+
+| Change | A leaf's CPU ms | Its frames | Its MB | A root's CPU ms |
+|---|---|---|---|---|
+| Separate jobs | 22, 27, 27 | 247, 304, 300 | 5.9, 8.1, 8.1 | 30, 25, 28 |
+| [Excerpt slots](report-size.md), and one update of a batch for several reports | 30, 26, 27 | 307, 313, 294 | 6.3, 6.4, 6.2 | 33, 31, 26 |
+| Late replies held, and small reports joined | 29, 26, 28 | 247, 250, 256 | 5.8, 5.7, 6.0 | 24, 22, 22 |
+| One timer for all late silos; no clock system call for each frame | 29, 24, 26 | 253, 235, 270 | 5.5, 4.8, 5.9 | 18, 16, 17 |
+
+The leaf's very first run sent fewer bytes than the load implies, for a cause that was not traced. The last row also has smaller plans.
+
+That benchmark missed a leaf's largest cost. On separate machines, roots nearly always differed in a few silos, so each got its own copy and selection of slots. Reports took 57% of a leaf's time.
+The leaf now marks those rows in one shared report. With such roots in the benchmark, it took 44 ms before and 29.5 after, in one run each.
+
+## Phases
+
+In that run the machines were half idle, and still a root's first reply took 154 ms over a round trip of 40. One tick made every stage a burst, and 13% of the sections missed their leaf's tick, which cost them 100 ms.
+
+| Option | Bursts | A late section | Cost |
+|---|---|---|---|
+| A phase for each leaf | Smaller | 100 ms | Every query waits for the last leaf, so for a whole tick more |
+| Ticks of 50 ms | Half | 50 ms | Twice the sections and reports, and roots were already 60% busy |
+| **Two phases of roots, and leaves that send in both** | Half | 50 ms | Twice the frames with silos. A leaf took 34, 38 and 40 ms, against 23, 28 and 31. |
+
+A root also sends from the tick's timer itself, and ahead of a composition that starts within 20 ms of it. One machine cannot show these gains, since its sockets have no limit of bandwidth.
+
 ## What remains
 
+- In a profile of a leaf with one phase, the kernel took 20%, copies and allocation 18%, the cipher 9% and the interpreter 42%, spread over about 20 calls for each frame. So it is within about twice the cost of its sockets, cipher and copies.
+- A root stores each report into scattered rows of a table that has left the cache, which is a fifth of its time without composition.
+- Up to 256 members, the logic of a tick takes 1.5 to 1.9 ms, where it took 1.4 to 1.6 (`leaf_costs 120 3 3`).
+- A starved leaf of a small roster delays all calls for about a second, until three late pings and the vote replace it.
 - If `wait_for_missed` times out and returns the first answer, a later call can still return a second one.
 - In one of three runs that killed every node, 2 calls got `overloaded` instead of `unavailable`. A restarted coordinator knows of no outage, which is the likely cause; that was not traced.
-- Roots decide alone which leaves to avoid. In saturation they disagreed, 19 times at once among 12 roots, and a silo then gets a batch from two leaves.
-- A full garbage collection blocks an aggregator with 2,700 links for 20 to 26 ms, every 3 to 10 s.
-- With a starved replica and 4 silos, p99 was 1.0 to 1.5 s in three runs, whichever replica it was. The calls to its root are the likely cause; that was not traced.
-- A second answer composes its whole batch again.
