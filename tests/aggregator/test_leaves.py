@@ -214,6 +214,7 @@ async def test_silent_silo_is_asked_again_only_if_it_responds_on_its_direct_link
     assert len(list_leaves(harness, batch, silo)) == (1 if is_paused else 2)
     is_first_leaf = list_leaves(harness, harness.send_batch(), silo) == [harness.nodes[1]]
     assert is_first_leaf is is_paused
+    assert (harness.root.failed_leaf_count, harness.root.failed_link_count) == (0, not is_paused)
 
 
 async def test_silo_that_loses_its_leafs_link_is_asked_through_another(harness):

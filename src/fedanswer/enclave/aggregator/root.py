@@ -53,7 +53,7 @@ class Root:
         metrics: Metrics,
         record_duration: Callable[[float, int], None],
     ) -> None:
-        self.batch_count = self.resend_count = 0
+        self.batch_count = self.resend_count = self.failed_leaf_count = self.failed_link_count = 0
         self.confirmed_batch_id = 0  # The newest that has reached a quorum, and its `timestamp_s`.
         self.confirmed_time_s = 0.0
         self.outstanding_cost = 0  # Of the batches that have yet to reach a quorum.
@@ -200,10 +200,12 @@ class Root:
         return bits.to_bytes(URGENT_BATCH_BYTES, "little")
 
     def _abandon_leaf(self, leaf: LeafState) -> None:
+        self.failed_leaf_count += not leaf.is_withdrawn
         for batch in self.batches.values():
             batch.is_lost |= batch.leaf_numbers == leaf.number
 
     def _abandon_link(self, leaf: LeafState, member: str, now_s: float) -> None:
+        self.failed_link_count += 1
         self.router.record_broken_link(leaf.number, member, now_s)
         for batch in self.batches.values():
             if (silo := batch.policy.member_indexes.get(member)) is not None:

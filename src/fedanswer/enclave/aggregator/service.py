@@ -202,6 +202,8 @@ class Aggregator:
                 "is_leaf": int(self._jobs.is_leaf),
                 "batches_total": self._root.batch_count,
                 "resent_batches_total": self._root.resend_count,
+                "failed_leaves_total": self._root.failed_leaf_count,
+                "failed_links_total": self._root.failed_link_count,
                 "avoided_leaves": len(self._root.router.avoided),
                 "silo_batches_total": self._leaf.frame_count,
                 "reports_total": self._leaf.report_count,
