@@ -19,7 +19,7 @@ None but the last was built. Their costs are computed, not measured.
 
 ## Decision
 
-The aggregator sends an 8-byte key for each query: the page number and a digest of the asker and the plan. The search kernel sums the references that a page skips,
+The silo derives an 8-byte key for each query: the page number and a keyed hash of the asker and the plan. The search kernel sums the references that a page skips,
 and those that it skips or releases. The silo keeps the second sum in a ring of 2^20 entries (12 MB, or 44 minutes at 400 queries/s). A later page must skip exactly
 its predecessor's set. If not, two bits of the reply and the record say so, and the answer names the member.
 

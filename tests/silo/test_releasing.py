@@ -416,6 +416,21 @@ async def test_backlog_shares_one_log_write_on_the_event_loop(harness):
 
 
 @pytest.mark.usefixtures("is_behind")
+async def test_batch_that_expired_in_the_network_is_not_searched(harness):
+    harness.releaser._inline_budget.admit_work = lambda *_: True
+    with mock.patch.object(
+        harness.collection, "run_search", wraps=harness.collection.run_search
+    ) as spy:
+        pending = [
+            harness.ask(HIT, timestamp_s=NOW_S - age_s, timeout_s=40) for age_s in (50, 5, 0)
+        ]
+        expired, *replies = await asyncio.gather(*pending)
+    assert_is_blank(expired, Outcome.EXPIRED)
+    assert all(reply["kinds"].all() for reply in replies)
+    assert (spy.call_count, harness.get_usage()) == (2, {ALICE: 6})
+
+
+@pytest.mark.usefixtures("is_behind")
 async def test_backlog_moves_to_threads_even_if_the_inline_budget_returns_meanwhile(harness):
     harness.releaser._inline_queue = BatchQueue(MAX_QUEUED_BATCHES, max_group_work=0)
     verdicts = iter([True, True, True, False])

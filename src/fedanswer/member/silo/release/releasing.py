@@ -186,6 +186,7 @@ class Releaser:
         is_behind = self._jobs or monotonic_s - self._last_reply_s <= BACKLOG_INTERVAL_S
         self._jobs.add(job)
         if is_behind or not self._inline_budget.admit_work(work, monotonic_s):
+            self._advance_deadlines(job)
             return self._enqueue_job(job)
         job.needs_recheck = False
         self._run_group([job])
@@ -215,6 +216,14 @@ class Releaser:
             self._expire_unreserved_job(job)
         self._run_clock.close()
         await asyncio.to_thread(self._workers.shutdown)
+
+    def _advance_deadlines(self, newest: _Job) -> None:
+        """A stalled network delivers old batches at once. Their sender's clock shows their ages."""
+        offset_s = newest.received_at_s - newest.batch.sent_at_s
+        for job in self._jobs:
+            if job.link is newest.link and math.isnan(job.started_at_s):
+                deadline_s = offset_s + job.batch.sent_at_s + job.batch.timeout_s
+                job.deadline_s = min(job.deadline_s, deadline_s)
 
     def _enqueue_job(self, job: _Job) -> None:
         # A large index's backlog needs several cores.
