@@ -136,6 +136,9 @@ Rejected: hashes of blocks, since 1% of edits would spoil half of all blocks of 
 | The silo's CPU time | 4.6 | 0.4 to 0.6 |
 | Parquet reads a column as a dictionary only if that has a long value. Arrow had added each row group's texts to it, and the client's peak was 900 MiB. | 19 | 6, of which 3 decode pages |
 
+At 1M rows, the ratios were 0.015 to 0.029 on those 3 cores, which other work shared. With unlimited cores, the first import still takes its client's CPU time: an unchanged one needs 0.04 to 0.09 of that.
+The exception is canonical JSON Lines, whose first import the silo limits: 3 s against an earlier 25 s on 32 cores would be 0.12. That was not run.
+
 The first import gained too. A time such as `3/14/2026 9:30` no longer goes through dateutil, and the other changes spare a `RETURNING` clause and lists for each row: together from 233 to between 87 and 132 µs a complaint.
 The main pass repeats the preview's selection if that is under 32 MB. Otherwise it reads the file again, which doubles the cost.
 
