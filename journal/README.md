@@ -75,6 +75,7 @@ In each area, entries about replaced designs come last.
 | | [silo-columns](silo-columns.md) | Compiled accounts and call IDs, cheaper pattern features, and the comparison with OpenSearch |
 | | [silo-latency](silo-latency.md) | A large silo's tail latency, and what its reply time reveals (partly replaced) |
 | | [silo-fixed-cost](silo-fixed-cost.md) | A silo's cost outside its search: batches, pollers and start-up |
+| | [silo-batches](silo-batches.md) | A national batch: budgets in kernels, repeats, starved silos, shorter plans, and large silos beside 0.4.0 |
 | | [release-log-copy](release-log-copy.md) | A second copy of the release log, as the first part of a standby |
 | | [standby](standby.md) | The passive standby: tickets as the condition of a takeover, and what is replicated |
 | Store | [store-recovery](store-recovery.md) | Recovery from empty, old and cloned disks, and silo fencing |

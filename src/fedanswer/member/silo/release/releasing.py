@@ -10,7 +10,7 @@ Cheap batches run entirely on the event loop (see `InlineBudget`), and at once u
 behind. Those that wait together form a group with one log write, so such a silo pays less for each.
 Every batch gets one reply of the same size, whatever happens to it.
 
-Every line on this path runs from cold caches, and costs about 1 us (journal/silo-fixed-cost.md).
+This path runs from cold caches, so kernels do all work for each query (journal/silo-batches.md).
 """
 
 import asyncio
