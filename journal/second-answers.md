@@ -16,6 +16,7 @@ In a replay at 40 queries/s a root, composing and saving were 155 ms of each sec
 | **A supplement** | The late silos are composed as a roster of their own, with the first composition's term statistics plus theirs. Only that is saved and sent. |
 
 The record that a receipt signs is the first one's fields with the supplement's. No field is encoded again, so an enclave and a client of any release join them to the same bytes. The client merges the citations.
+On a cluster of 2,700 replayed links, five supplements had the same bytes from the wait and from a fetch, and their receipts verified.
 It first kept both parts' excerpts, and the independent check found 13 in one answer. It now keeps the best ten.
 
 `python -m journal.experiments.second_answers RECORDING` runs the real completion with a store in memory, on 256 recorded queries in batches of six. Three seeds, on a machine so busy that it ran at about half speed:
@@ -40,6 +41,9 @@ The same runs compare each member's grade with that of all replies composed at o
 | 400 | 0, 0, 0 | 0, 0, 1 | 79, 79, 75 | 0, 1, 0 | 0 of 8,255 |
 | The better half of each query's full matches | 0, but 1 is only possible | 0 | 12 | 1 | 0 of 1,868 |
 | All of them, up to 400 | 0 | 0 | 28 | 1 | 0 of 2,869 |
+
+**The weak case is a small ring whose holders are late.** Their records corroborate others that share a rare word, and the first answer lacked that evidence. In 210 draws of late holders from seven rings, no grade differed.
+With the model for a policy without word vectors, on the same replies, 131 possible matches were lost in those draws, and no full match. Composing again in that case would show it by the record's size. `wait_for_all` composes all replies at once.
 
 A supplement keeps every member of the first answer, which a new composition does not promise. The recorded silos have 500 to 2,000 documents, so a late one that holds 2% of all passages was not measured.
 
