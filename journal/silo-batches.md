@@ -11,6 +11,8 @@ The aims were half the CPU time of a national batch, and 0.4 times 0.4.0's for t
 The machine had a load of 30 to 50, so the compared versions ran **at the same time**. "Before" is `b89a4cd9`. The later version also has other changes of that hour, which moved the kernels' time by under 1%.
 
 Replies and findings equal `b89a4cd9`'s, byte for byte, for 10,000 queries in silos of 500 and 5,000 documents, with both classes of excerpts. The buffers were filled with other bytes between batches.
+Both versions' budgets also ran 300 random histories of repeats, refunds, vetoes and top-ups. Refusals, waivers, usage and ledger entries were equal, except for one intended change:
+a first attempt whose repeat arrives before its search is no longer refunded and charged again. Without that change, all 300 were equal.
 
 ## Where the time goes
 
@@ -20,7 +22,7 @@ Replies and findings equal `b89a4cd9`'s, byte for byte, for 10,000 queries in si
 | The interpreter | 730 | 660 |
 | numpy and libc | 370 | 130 |
 | System calls, the cipher and the event loop | 320 | 310 |
-| Other libraries and threads | 120 | 130 |
+| Other libraries and threads | 130 | 130 |
 
 Patterns are 15% of the queries and 52% of the kernels' time. Scanning account numbers is 12%. A silo must do that itself, because the scan decides what a lookup is charged.
 Sections, 30,000 accounts and Python for rare parts each took under 3%. The 48 µs were a machine of half the speed, and repeats: in that run most batches were sent again.
@@ -56,7 +58,7 @@ Each took one batch, so the silo that could least afford it lost its shared writ
 
 ## What stands in the way
 
-**We guessed wrongly** that the interpreter's time is proportional to the distinct functions on the path. Removing nearly half of them, by count, saved 10 to 16% of it.
+**We guessed wrongly** that the interpreter's time is proportional to the distinct functions on the path. Removing an estimated half of them saved 10 to 16% of it.
 Probably much of it is the interpreter's own cold code and branch history, which any Python on the path pays.
 
 One compiled call from the frame to the reply was **not built**. The path has eight: unpack, validate, call IDs, admit, lookups, search, charge and pages, and then two to pack. Their dispatch is 1.5% of a batch of 10.
@@ -75,7 +77,7 @@ A plan's remaining bytes are the asker and the purpose (48), the values and word
 | Standard mix | 778, 919, 813 | 344, 369, 339 | 0.44, 0.40, 0.42 |
 | Heavy mix | 922, 840, 881 | 522, 478, 451 | **0.57, 0.57, 0.51** |
 
-Narratives are 52% of the heavy mix: three names in each of 12 segments. Reading their buckets takes 19% of the mix, and grading mentions 22%. Caching each word's comparisons with the name
+Narratives are half of the heavy mix: three names in each of 12 segments. Reading their buckets takes 19% of the mix, and grading mentions 22%. Caching each word's comparisons with the name
 ([the patch](experiments/word-comparisons.patch)) left a narrative at 1.29 times a topic's cost, against 1.30. Its key also lacks the word's source length, which one rule reads.
 Only a fifth of the mentions recur in another segment, so we did not cache those. [Fewer segments](small-silo-search.md#what-failed) remain the known way to about 0.5.
 
