@@ -176,7 +176,7 @@ def measure_relay(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
     figures = {
         "coordinator_cores": round(cpu_s / options.duration_s, 2),
         "client_cpu_ms": round(1000 * sum(each for each, _ in outcomes.get()) / len(results), 2),
-        "p99_ms": round(1000 * statistics.quantiles(latencies_s, n=100)[-1]),
+        "p99_ms": round(1000 * statistics.quantiles(latencies_s, n=100)[-1], 0),
         "max_ms": round(1000 * max(latencies_s), 0),
         "refused_count": root_counts.pop("refused", 0),
         "root_count": len(root_counts),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import time
 from collections.abc import Callable
@@ -109,6 +110,7 @@ class Transport:
 
     async def close(self) -> None:
         self._timer.cancel()
+        self._tick_due_s = -math.inf  # No failure that follows may start another timer.
         for call in self._callers:
             self._notify_caller(call, CLOSED)
         tasks: list[asyncio.Task[Any]] = [*self._tasks, *self._verifications.values()]
