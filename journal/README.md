@@ -105,6 +105,7 @@ In each area, entries about replaced designs come last.
 | | [safe-defaults](safe-defaults.md) | Mistyped revocations, silos without documents, and errors that lowered quality |
 | | [python-versions](python-versions.md) | Four differences between Python 3.11.2 and 3.15, two of which changed the index |
 | Load | [simpler-clients](simpler-clients.md) | Declared bulk work, pings in place of heartbeats, and what remains of bursts |
+| | [client-costs](client-costs.md) | Ticks, pings and metrics on demand, a faster parser, and three wrongful refusals |
 | | [routing-model](routing-model.md) | (Mostly replaced) Health reports, bursts, the congestion window, starved processes, a client's CPU time, and what the simulation missed |
 | | [lazy-answers](lazy-answers.md) | Building an answer's largest fields on first use |
 | | [batch-latency](batch-latency.md) | Composition as columns, packed citations, split turns and padding in time |

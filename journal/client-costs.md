@@ -1,0 +1,87 @@
+# What clients and coordinators cost, and their last wrongful refusals
+
+Unless it says otherwise, a figure is from four CPUs of a 32-CPU machine with a load average of 20 to 35, where equal work varies by a third.
+
+## Wrongful refusals
+
+| Seen | Cause | Change |
+|---|---|---|
+| The independent check's `bursts`: 228 of 1,500 calls were `overloaded` after 1.45 s, on an idle machine only | A backlog was counted 1 s after a call. A burst that drained fast was then under 512 calls, and lost its right to wait. | A call belongs to a backlog that existed at any time since its start |
+| `all-nodes-3`: `overloaded` after every node was killed | A restarted coordinator has seen no outage | The client adds up the time in which a call had no route. Beyond 0.7 s, it names the outage. |
+| An investigator with five calls a second, beside the same client's backlog | The backlog filled the silos' queue for 1.2 s, and the call had no priority | See below |
+
+The first two causes were inferred from the failed runs' reports, and reproduced on the scheduler with a manual clock. `bursts` passed here before the change too.
+
+The third was counted in the simulation's hardest setting: one client, 24 aggregators, and silos that search 100 queries a second.
+
+| Client | Failed runs of `bulk` | Of `burst` |
+|---|---|---|
+| As it was | 16 of 50 | 5 of 50 |
+| Bulk calls start with 64 slots, which grow only while answers take under 0.6 s, as in LEDBAT | 0 or 1 of 50 | 3 to 5 of 50 |
+| Priority for an investigator with few calls, while calls are held (rejected) | Not run | 3 of 50 |
+| Priority for one with few calls, while the client has over 64 | 0 of 100 | Not run |
+| The second and the fourth | 0 of 100 | 0 of 100 |
+
+The fourth suffices for the client's own investigators. The second stays for those of other clients: over 15 runs, the mean of the investigators' p90 falls from 0.75 to 0.64 s.
+It costs a bulk caller three round trips at its start, and holds one with over 64 calls in flight while answers are slow.
+
+## The cost of waiting
+
+In the third national run, a client cost 8.0 CPU ms a question at 1,000 a second, and 12.2 at 500. So much of it was paid by the second, and not by the question.
+A question waits 0.4 s for its first answer and 2 s for its second, and its client ticked 20 times a second and pinged 4 times meanwhile. A coordinator spent a quarter of its time on statuses with four values for each member.
+
+`python -m benchmarks.relay_load` runs one real coordinator with a third of the national calls: 900 clients, 2,700 connections, and 500 questions a second with their second answers.
+Its 55 aggregators are mocks, and the clients parse and read nothing.
+
+| Three alternating runs | Coordinator, cores | Client, CPU ms a question |
+|---|---|---|
+| `8d6aee6b` | 0.27, 0.27, 0.37 | 1.14, 1.16, 1.51 |
+| Now | 0.15, 0.17, 0.20 | 0.65, 0.71, 0.80 |
+
+Each change's own gain is from another three rounds, in which only that change is undone. Cells are medians.
+
+| Change | Coordinator, without it | Client, without it | Other |
+|---|---|---|---|
+| None undone | 0.22 | 0.94 | 328 pings a second |
+| The scheduler computes when its next tick has work | 0.23 | **1.52** | |
+| A ping only once a call is later than usual, and once a second for a second answer | 0.25 | 1.05 | **1,150 pings a second** |
+| Members' metrics are polled at 10,000 pairs of enclave and member a second | **0.28** | 0.78 | |
+| Leaves are pinged every 2 s, and 33 roots in turns | 0.20 | 0.77 | No gain here. It spares the aggregators 70% of their pings, by count. |
+
+- Fewer pings would hide a root's failure, so a coordinator now sends its report to the clients that await that root. The slowest call of a root's 2 s pause took 0.78 to 0.87 s.
+- A scrape of `/metrics` had 600,000 series, and made the old coordinator's clients fail in every run that tried it. The series are now summed by member.
+- While 2,700 connections opened, a full collection paused the coordinator for 149 ms. With the enclaves' heap freezer, the longest took 39 ms.
+
+The limit is the coordinator's four socket calls for each request. The kernel has 27% of its profile, so it is about four times above that, and the rest is spread over aiohttp, two tasks for each connection, and the relay.
+A WebSocket library with callbacks would remove the tasks. It was not tried, because the fourth national run's coordinators were 45% busy.
+
+That run had the changes of the table. Roots used 53.5 to 61% of a core in user mode, so the load is even. A root's pause and death refused nothing, at a p99 of 626 and 756 ms.
+A client process used 6.8 ms a question. In the profile of one, the load generator's checks took 43%, which include reading the matches, parsing took 7%, and the scheduler and transport about 5%.
+
+## Stalls are no failures
+
+The national machines stall for 50 to 200 ms. These changes follow from that, and only unit tests and the simulation checked them:
+
+- A call leaves a `SUSPECT` root only once it is later than usual, since a repeat takes as long and costs every silo a search.
+- A coordinator judges silence as of its timer's due time. With pings in turns, its own stall would otherwise accuse half of the roots.
+- At most a third of the roots are passed over for their lag. If capacity is short, only current lag counts. Before, a busy service ignored lag, and two of three roots could be passed over until the third was saturated.
+
+**The guess that a throttled replica's root caused its p99 of 1.0 to 1.5 s was wrong.** With 12 silos at 400 queries/s, most of all calls were slow for the first 0.7 to 1.5 s, even in a run where that root already got no calls.
+It happened in three of three runs that throttled one replica, and in neither run that throttled another. So the cause is probably the time until roots avoid a slow leaf. It is not fixed.
+
+## Parsing
+
+A fifth of a short question's parse looked for names that the grammar had missed, twice, and tested each unknown word for misspellings. Those names matter only if a selection is required, or in a party's position.
+The parser now tests that first, and skips the expressions whose digit or keyword is absent. The results are equal for 17,321 texts, with each kind of selection: the tests' and benchmarks' questions, CLINC150 and complaints.
+
+| Standard mix without narratives, two alternating runs | Before | After |
+|---|---|---|
+| In a loop, µs | 946, 601 | 503, 374 |
+| Function calls | 1,336 | 737 |
+
+**A whole call misses its target of half of 0.4.0's CPU time** ([figures](../docs/performance.md#120-silos-on-one-machine)). At 300 calls a second, each call starts with cold caches:
+a parse then adds 750 µs to a typed lookup's 610, twice its time in a loop. No function has over 6% of either profile.
+What remains is the amount of Python that a call touches. A cache by the question's shape would avoid it, but the rules for cards, tax IDs and dates read the digits.
+
+`async with` now loads the scanner's machine code too, which had stalled the loop for 27 ms. Of 9,800 questions, the slowest first use of a rule then took 19 ms.
+A full collection takes 50 to 60 ms with full word caches, of which the imported modules and tables are 30. There were two in 50 s at 400 questions a second.
