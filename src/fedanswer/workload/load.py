@@ -244,14 +244,13 @@ class _Worker:
 
     async def _connect_client(self, stack: AsyncExitStack, profile_path: Path) -> AsyncClient:
         client = await stack.enter_async_context(AsyncClient.from_profile(profile_path))
-        if self.load.has_cold_clients:
-            return client
         # A client verifies evidence before its first request, which is not part of the load.
         # Each kind of question loads its tables on first use.
         mix = self.load.mix or create_mix(self.load.consortium)
         for kind in ("absent_identifier", *mix.keys() & {"narrative", "case_narrative"}):
             question = create_question(self.load.consortium, kind, 0)
-            await operations.ask_question(client, "warm-up", question)
+            if not self.load.has_cold_clients:  # The generator's own tables are loaded either way.
+                await operations.ask_question(client, "warm-up", question)
         return client
 
     def _generate_arrivals(self, client_count: int) -> Iterator[Arrival]:

@@ -156,7 +156,7 @@ class Transport:
     def _schedule_tick(self, due_s: float) -> None:
         self._tick_due_s, delay_s = due_s, max(due_s - self._clock.read_time(), 0)
         self._clock.record_tick(delay_s)
-        self._timer = self._loop.call_later(delay_s, self._handle_tick)
+        self._timer: asyncio.TimerHandle = self._loop.call_later(delay_s, self._handle_tick)
 
     def _advance_tick(self) -> None:
         if self._scheduler.tick_due_s < self._tick_due_s - TICK_INTERVAL_S / 2:
