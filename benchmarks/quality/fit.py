@@ -1,164 +1,105 @@
-"""Fit the pattern model to the tuning split, and rewrite the enclave's `parameters.py`."""
+"""Fit the tag table and the pattern models, and rewrite `tags.bin` and `parameters.py`.
+
+The table is fitted to the labelled patterns too. The models must learn its scores for unseen text,
+so those patterns are searched with a second table, which is fitted to the notes alone.
+"""
 
 import argparse
-from collections import Counter
-from collections.abc import Mapping, Sequence
-from concurrent.futures import ProcessPoolExecutor
+import os
+import tempfile
+from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import Executor, ProcessPoolExecutor
 from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 
-import numpy as np
-from msgspec.structs import replace
-
-from benchmarks.quality.cases import Case, Dataset, Options, Split
-from benchmarks.quality.in_process import TOP_K, SearchedBatch, read_questions, search_silos
-from benchmarks.quality.labelled import list_datasets as list_labelled_datasets
-from benchmarks.quality.one_style import add_filler
-from benchmarks.quality.pattern_sizes import (
-    PATTERN_DIRECTORY,
-    load_filler,
-    load_patterns,
-    search_members,
+from benchmarks.quality.anchors import create_anchor_examples
+from benchmarks.quality.fit_tags import fit_table, load_complaints
+from benchmarks.quality.pattern_examples import (
+    VECTOR_MODES,
+    SearchedSet,
+    create_examples,
+    search_tuning_set,
 )
-from benchmarks.quality.patterns import TUNING_PATTERN_SETS, list_datasets
-from benchmarks.quality.scale import add_statistics, search_large_silos
-from benchmarks.quality.training import Examples, format_model, train_model
-from benchmarks.quality.tuning_sets import COSTS, CUE_WEIGHTS, SET_COSTS, TUNING_SETS, TuningSet
-from benchmarks.reply_records import read_cells
-from fedanswer.common.protocol.cells import CLEARED_TAG_SCORE
-from fedanswer.common.protocol.query import Query
+from benchmarks.quality.patterns import TUNING_PATTERN_SETS
+from benchmarks.quality.tag_examples import load_notes
+from benchmarks.quality.training import (
+    Examples,
+    distil_models,
+    format_model,
+    join_examples,
+    train_model,
+)
+from benchmarks.quality.tuning_sets import TUNING_SETS
 from fedanswer.enclave.answering import parameters
-from fedanswer.enclave.answering.features import Features
-from fedanswer.enclave.answering.model import stack_inputs
-from fedanswer.enclave.answering.patterns import group_passages
+from fedanswer.member.vectors import tags
 
-# Of the other members, these closest ones are all used, and every SAMPLING_STEP-th of the rest.
-HARD_NEGATIVE_COUNT = 20
-SAMPLING_STEP = 8
-# Beyond so many members, a wrong possible match costs more, by the root of their number.
-SMALL_SILO_COUNT = 12
-# By key of a table. With most other seeds, a borderline case of tests/answering fails.
-SEEDS = {(True, False): 30, (True, True): 111, (False, False): 12, (False, True): 102}
+TEACHER_COUNT = 5
+TAG_PATTERN_SETS = TUNING_PATTERN_SETS + "ac"  # These two repeat the questions of others.
+
+_TABLE_PATH = tags.TAG_TABLE_PATH
+ModelKey = tuple[bool, bool]  # See `parameters`.
 
 
-def build_tuning_set(data_directory: Path, index: int, split: Split = "tuning") -> Dataset:
-    """Return TUNING_SETS[index] with only its patterns, as queries whose holders are known."""
-    name, *size = TUNING_SETS[index][:3]
-    options = Options(data_directory, split, *size)
-    dataset = (list_datasets(options, index) | list_labelled_datasets(options))[name]()
-    is_labelled = name in list_labelled_datasets(options)
-    silo_indexes = {item.id: index for index, silo in enumerate(dataset.silos) for item in silo}
-    cases = [
-        case._replace(
-            kind="question" if is_labelled else case.kind,
-            question=replace(query, subjects=[], since=None, until=None),
-            expected_silos=case.expected_silos | set(map(silo_indexes.get, case.relevant_ids)),
+def write_table(data_directory: Path, path: Path, set_names: Iterable[str]) -> None:
+    table = fit_table(load_notes(set_names), load_complaints(data_directory))
+    path.unlink(missing_ok=True)  # Other processes may have mapped it.
+    path.write_bytes(table.tobytes())
+
+
+def _select_table(path: Path) -> None:
+    tags.TAG_TABLE_PATH = path
+    tags.load_tag_table.cache_clear()
+
+
+def _collect_anchors(has_word_vectors: bool) -> Examples:
+    _select_table(_TABLE_PATH)
+    return create_anchor_examples(has_word_vectors)
+
+
+def search_with_table(data_directory: Path, held_out_path: Path, index: int) -> list[SearchedSet]:
+    """Search TUNING_SETS[index] with a tag table that is not fitted to its records."""
+    name = TUNING_SETS[index].name
+    is_fitted = name == "patterns" or "typologies" in name
+    _select_table(held_out_path if is_fitted else _TABLE_PATH)
+    return search_tuning_set(data_directory, index)
+
+
+def _collect_examples(
+    data_directory: Path, held_out_path: Path, index: int
+) -> list[tuple[bool, Examples]]:
+    searched_sets = search_with_table(data_directory, held_out_path, index)
+    return [(each.has_word_vectors, create_examples(each)) for each in searched_sets]
+
+
+def fit_models(pool: Executor, examples: Mapping[ModelKey, Examples]) -> dict[ModelKey, str]:
+    """Return the table of parameters for each key."""
+    teachers = {
+        key: pool.map(partial(train_model, subset), range(TEACHER_COUNT))
+        for key, subset in examples.items()
+    }
+    anchors = dict(zip(VECTOR_MODES, pool.map(_collect_anchors, VECTOR_MODES), strict=True))
+    models = {
+        key: pool.submit(
+            distil_models, subset, list(teachers[key]), anchors[key[0]].select_model(key[1])
         )
-        for case, query in zip(dataset.cases, read_questions(dataset), strict=True)
-        if isinstance(query, Query) and (not query.subjects if is_labelled else case.kind in COSTS)
-        if query.pattern and not query.is_ranking_only
-    ]
-    return dataset._replace(cases=cases)
+        for key, subset in examples.items()
+    }
+    return {key: format_model(model.result()) for key, model in models.items()}
 
 
-def create_examples(
-    tuning_set: TuningSet, cases: Sequence[Case], batches: Sequence[SearchedBatch]
-) -> Examples:
-    """Return one example for each sampled pair of a question and a member."""
-    inputs_by_case, all_queries = [], [query for batch in batches for query in batch.queries]
-    for queries, plans, replies, _ in batches:
-        rows = {}
-        for indexes, group in group_passages(queries, plans.plans, read_cells(plans, replies)):
-            inputs = stack_inputs(group.compute_features())
-            rows |= zip(
-                indexes,
-                inputs.reshape(*inputs.shape[:2], TOP_K, -1).swapaxes(2, 3),
-                strict=True,
-            )
-        inputs_by_case += map(rows.get, range(len(queries)))
-
-    # The holders of each kind weigh 1 in all, and a large ring does not outweigh the small ones.
-    scales = [(5 + len(case.expected_silos)) ** -0.5 for case in cases]
-    totals: Counter[str] = Counter()
-    for case, scale in zip(cases, scales, strict=True):
-        totals[case.kind] += scale * max(len(case.expected_silos), 1)
-    examples, kind_costs = [], COSTS | SET_COSTS.get(tuning_set.name, {})
-    tag_scores = np.concatenate([batch.replies["tag_scores"] for batch in batches], axis=1)
-    is_cleared = (tag_scores == CLEARED_TAG_SCORE).any(axis=2).T
-    items = zip(cases, all_queries, scales, inputs_by_case, strict=True)
-    for index, (case, query, scale, inputs) in enumerate(items):
-        if inputs is None:  # The question has no pattern.
-            continue
-        features = Features(*inputs[1:])
-        coverages = np.tanh(features.coverage + features.cue_surprisal + features.tag_surprisal)
-        is_covered, coverages = coverages > 0, coverages.max(axis=1)
-        labels = np.isin(np.arange(len(coverages)), list(case.expected_silos))
-        counts = np.ones(len(labels))
-        others = np.argsort(-(coverages + 2 * labels))[labels.sum() + HARD_NEGATIVE_COUNT :]
-        counts[others] = 0
-        counts[others[SAMPLING_STEP // 2 :: SAMPLING_STEP]] = SAMPLING_STEP
-        counts[list(case.ignored_silos)] = 0
-        counts *= tuning_set.weight * scale / totals[case.kind]
-        costs = np.where(labels[:, None], *np.array(kind_costs[case.kind], float))
-        costs[~labels, 1] *= max(len(labels) / SMALL_SILO_COUNT, 1) ** 0.5
-        if query.cues:
-            counts *= CUE_WEIGHTS.get(tuning_set.name, 1)
-            costs[is_cleared[index] & ~labels, 0] = 0  # A rule keeps these from matching.
-        has_cues = np.full(len(labels), bool(query.cues))
-        columns = inputs.transpose(1, 2, 0), is_covered, labels, counts[:, None] * costs, has_cues
-        examples.append([column[counts * coverages > 0] for column in columns])
-    return Examples(*map(np.concatenate, zip(*examples, strict=True)))
-
-
-def search_sized_patterns(
-    data_directory: Path, tuning_set: TuningSet, has_word_vectors: bool
-) -> tuple[list[Case], SearchedBatch]:
-    """Return a set of `pattern_sizes.py`, in which only a holder's true record has terms."""
-    patterns = load_patterns(PATTERN_DIRECTORY / f"{tuning_set.name.split('/')[1]}.json")
-    member_count, passage_count = tuning_set[1:3]
-    if passage_count:
-        filler = load_filler(data_directory)
-    else:
-        patterns, filler = add_filler(patterns, [], TUNING_PATTERN_SETS)
-        passage_count = len(filler) // member_count
-    batch, texts = search_members(patterns, filler, member_count, passage_count, has_word_vectors)
-    cases = []
-    for index, pattern in enumerate(patterns):
-        references = batch.replies["references"][:, index]
-        is_true, is_ignored = (
-            np.array([[texts.get(bytes(each)) in group for each in row] for row in references])
-            for group in (pattern.records, pattern.ignored)
+def group_examples(parts: Sequence[tuple[bool, Examples]]) -> dict[ModelKey, Examples]:
+    """Return each model's examples, given those with and without word vectors."""
+    return {
+        (has_vectors, has_cues): join_examples(
+            part.select_model(has_cues) for m, part in parts if m == has_vectors
         )
-        holders = np.flatnonzero(is_true.any(axis=1))
-        terms = slice(*batch.plans.term_offsets[index : index + 2])
-        batch.replies["tag_scores"][holders, index] *= is_true[holders]
-        for name in ("term_frequencies", "term_similarities"):
-            batch.replies[name][holders, :, terms] *= is_true[holders, :, None]
-        ignored = frozenset(np.flatnonzero(is_ignored.any(axis=1) > is_true.any(axis=1)).tolist())
-        expected = frozenset(holders.tolist())
-        cases.append(Case("typology", pattern.question, expected, ignored_silos=ignored))
-    return cases, batch
+        for has_vectors in VECTOR_MODES
+        for has_cues in (False, True)
+    }
 
 
-def collect_examples(data_directory: Path, has_word_vectors: bool, index: int) -> Examples:
-    tuning_set = TUNING_SETS[index]
-    if tuning_set.name.startswith("patterns/"):
-        cases, batch = search_sized_patterns(data_directory, tuning_set, has_word_vectors)
-        return create_examples(tuning_set, cases, [batch])
-    if tuning_set.name == "large-workload":
-        dataset, results = search_large_silos(
-            data_directory, "tuning", *tuning_set[1:3], has_word_vectors
-        )
-    else:
-        dataset = build_tuning_set(data_directory, index)
-        questions = [case.question for case in dataset.cases]
-        results = search_silos(dataset.silos, questions, has_word_vectors)
-    for batch in results.batches:
-        add_statistics(batch.replies, batch.replies, tuning_set.added_copy_count)
-    return create_examples(tuning_set, dataset.cases, results.batches)
-
-
-def write_parameters(tables: Mapping[tuple[bool, bool], str]) -> None:
+def write_parameters(tables: Mapping[ModelKey, str]) -> None:
     """Replace the tables, and keep the module's docstring."""
     items = "".join(f'    {key}: """\n{table}\n""",\n' for key, table in tables.items())
     content = f'"""{parameters.__doc__}"""\n\nTABLES = {{\n{items}}}'
@@ -170,17 +111,17 @@ def main() -> None:
     parser.add_argument("data_directory", type=Path, help="public corpora; see docs/quality.md")
     parser.add_argument("--process-count", type=int, default=4)
     options = parser.parse_args()
-    with ProcessPoolExecutor(options.process_count) as pool:
-        models = {}
-        for has_word_vectors in (True, False):
-            collect = partial(collect_examples, options.data_directory, has_word_vectors)
-            columns = zip(*pool.map(collect, range(len(TUNING_SETS))), strict=True)
-            examples = Examples(*map(np.concatenate, columns))
-            for has_cues in (False, True):
-                subset = Examples(*(column[examples.has_cues == has_cues] for column in examples))
-                key = has_word_vectors, has_cues
-                models[key] = pool.submit(train_model, subset, SEEDS[key])
-        write_parameters({key: format_model(model.result()) for key, model in models.items()})
+    # The order of a sum must not depend on the number of cores, nor that of a set on the process.
+    os.environ |= {"OPENBLAS_NUM_THREADS": "1", "PYTHONHASHSEED": "0"}
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        ProcessPoolExecutor(options.process_count, get_context("spawn")) as pool,
+    ):
+        paths = _TABLE_PATH, Path(directory, "held-out.bin")
+        list(pool.map(partial(write_table, options.data_directory), paths, [TAG_PATTERN_SETS, ""]))
+        collect = partial(_collect_examples, options.data_directory, paths[1])
+        parts = [part for each in pool.map(collect, range(len(TUNING_SETS))) for part in each]
+        write_parameters(fit_models(pool, group_examples(parts)))
 
 
 if __name__ == "__main__":

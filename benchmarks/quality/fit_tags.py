@@ -1,11 +1,11 @@
-"""Fit the tag table to labelled notes, and rewrite `member/vectors/tags.bin`.
+"""Fits the tag table to labelled notes.
 
 Both models are logistic regressions on a text's distinct terms. A term shares its weights with
 the terms that have close word vectors, so the table also covers words that no note has.
 """
 
-import argparse
 from collections.abc import Iterable, Sequence
+from itertools import islice
 from pathlib import Path
 from random import Random
 
@@ -18,7 +18,6 @@ from benchmarks.quality.tag_examples import (
     Note,
     Terms,
     analyze_texts,
-    load_notes,
     sample_glossary,
 )
 from fedanswer.member.glossary.typologies import load_typologies
@@ -31,12 +30,18 @@ from fedanswer.member.vectors.table import UNLISTED_WORD, VECTOR_SCALE, load_wor
 
 MIN_NEIGHBOR_COSINE = 0.35
 VECTOR_WEIGHT = 0.5  # Of a term's vector, beside its closeness to each term of the notes.
-TYPICAL_RARITY = 100
+SENTENCE_TERM_COUNT = 20
+TYPICAL_RARITY = 70
 ROUTINE_COPY_COUNT = 3
-TOPIC_DECAY, INCIDENT_DECAY = 2e-6, 2e-5
+TOPIC_DECAY, INCIDENT_DECAY = 3e-7, 2e-5
+# An incident also occurs in samples of its terms, each beside some terms of another text.
+SAMPLE_COUNT, SAMPLED_SHARE, OTHER_TERM_COUNT = 8, 0.55, 8
+# Doubt about the incident should lower a score only near the log odds at which it clears a passage.
+INCIDENT_SCALE, CLEARED_INCIDENT = 2, -0.5
 STEP_COUNT, BATCH_SIZE, LEARNING_RATE = 1200, 256, 0.5
+CONTEXT_COMPLAINT_COUNT = 200
 COMPLAINT_COUNT = 75_000
-SAMPLED_COMPLAINT_COUNT = 2500  # At random, and again of those that the first fit tags.
+SAMPLED_COMPLAINT_COUNT = 3500  # At random, and again of those that the first fit tags.
 
 
 class TermSpace:
@@ -106,11 +111,18 @@ def fit_topics(
     examples = list(sample_glossary(random, others))
     for terms, note in zip(texts, notes, strict=True):
         examples.append((list(terms), note.typology))
-        for _ in range(1 + 2 * note.is_incident):  # Partly, and among other text of either style.
-            sample = random.sample(list(terms), len(terms) * 3 // 4)
-            examples.append((sample + list(random.choice(others))[:20], note.typology))
+        for _ in range(SAMPLE_COUNT * note.is_incident):
+            sample = random.sample(list(terms), int(len(terms) * SAMPLED_SHARE))
+            examples.append(
+                (sample + list(random.choice(others))[:OTHER_TERM_COUNT], note.typology)
+            )
     examples += [(list(terms), NO_TYPOLOGY) for terms in routine * 5]
-    rows = np.arange(SAMPLED_COMPLAINT_COUNT)
+    # The kernel also scores single sentences.
+    complaints = [
+        *complaints,
+        *(dict(islice(terms.items(), SENTENCE_TERM_COUNT)) for terms in complaints),
+    ]
+    rows = np.arange(SAMPLED_COMPLAINT_COUNT) * (len(complaints) // SAMPLED_COMPLAINT_COUNT)
     for _ in range(2):
         examples += [(list(complaints[row]), NO_TYPOLOGY) for row in rows]
         inputs = space.sum_rows(features, [terms for terms, _ in examples])
@@ -122,15 +134,17 @@ def fit_topics(
 
 
 def fit_incidents(
-    space: TermSpace, notes: Sequence[Note], texts: Sequence[Terms]
+    space: TermSpace, notes: Sequence[Note], texts: Sequence[Terms], complaints: Sequence[Terms]
 ) -> tuple[np.ndarray, float]:
     """Return each term's weight when it is affirmed, and when it is negated.
 
-    Each note also occurs beside a routine one, whose words must not clear an incident.
+    Each note also occurs beside a routine one or a complaint, whose words must not clear an
+    incident.
     """
     random, pairs = Random(0), list(zip(texts, notes, strict=True))
     routine = [terms for terms, note in pairs if note.typology == NO_TYPOLOGY]
     routine += analyze_texts([each.text for each in CorpusBuilder("tuning", 1, 200).silos[0]])
+    routine += complaints[:CONTEXT_COMPLAINT_COUNT]
     pairs = [(terms, note) for terms, note in pairs if note.typology != NO_TYPOLOGY]
     # Reviews name their typology more often than records do, but a name alone clears nothing.
     for index, typology in enumerate(load_typologies()):
@@ -155,7 +169,8 @@ def fit_incidents(
     weights, bias = train_softmax(inputs, labels, 1, INCIDENT_DECAY)
     affirmed, difference = np.split(weights, 2)
     affirmed = features @ affirmed
-    return np.hstack([affirmed, affirmed + differences @ difference]), bias
+    weights = np.hstack([affirmed, affirmed + differences @ difference])
+    return INCIDENT_SCALE * weights, INCIDENT_SCALE * (bias - CLEARED_INCIDENT)
 
 
 def load_complaints(data_directory: Path) -> list[Terms]:
@@ -166,28 +181,18 @@ def load_complaints(data_directory: Path) -> list[Terms]:
     return [terms for terms in texts if not any(name <= terms.keys() for name in names)]
 
 
-def fit_table(complaints: Sequence[Terms]) -> np.ndarray:
+def fit_table(notes: Sequence[Note], complaints: Sequence[Terms]) -> np.ndarray:
     """Return one TAG_TABLE_DTYPE record."""
-    notes = load_notes()
     texts = analyze_texts([note.text for note in notes])
     space = TermSpace(term for terms in texts for term in terms)
     table = np.zeros((), tags.TAG_TABLE_DTYPE)
-    incidents, table["incident_bias"] = fit_incidents(space, notes, texts)
+    incidents, table["incident_bias"] = fit_incidents(space, notes, texts, complaints)
     topics, table["topic_bias"] = fit_topics(space, notes, texts, complaints)
     weights = np.rint(tags.WEIGHT_SCALE * np.hstack([incidents, topics])).clip(-127, 127)
     table["weights"][:, : weights.shape[1]] = weights
     table["terms"], table["slots"] = space.terms, ABSENT
     fill_slots(table["terms"], table["slots"])
+    for tag, typology in enumerate(load_typologies(), tags.FIRST_TAG):
+        rows = [space.rows[hash_word(cue)] for cue in typology.cues]
+        table["cue_tags"][rows, tag // 64] |= np.int64(1) << tag % 64
     return table
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("data_directory", type=Path, help="public corpora; see docs/quality.md")
-    table = fit_table(load_complaints(parser.parse_args().data_directory))
-    tags.TAG_TABLE_PATH.unlink(missing_ok=True)  # Other processes may have mapped it.
-    tags.TAG_TABLE_PATH.write_bytes(table.tobytes())
-
-
-if __name__ == "__main__":
-    main()

@@ -3,6 +3,7 @@
 import math
 import tempfile
 from collections.abc import Sequence
+from itertools import groupby, product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -73,20 +74,32 @@ def read_questions(dataset: Dataset) -> list[Query | str]:
     return results
 
 
+def search_batches(collection: Collection, batches: Sequence[SearchedBatch], silo: int) -> None:
+    """Fill the replies of `silo` in each of `batches`."""
+    for has_word_vectors, group in groupby(batches, lambda batch: batch.has_word_vectors):
+        collection.set_word_table(load_word_table(HUB_DIGEST if has_word_vectors else None))
+        for queries, plans, replies, _ in group:
+            replies[silo] = collection.search(plans, np.ones(len(queries), bool), math.inf)
+
+
 def search_silos(
     silos: Sequence[Sequence[Document]],
     questions: Sequence[str | Query],
-    has_word_vectors: bool = False,
+    has_word_vectors: bool | tuple[bool, ...] = False,
     batch_size: int = 16,
     population: int | None = None,
 ) -> SearchResults:
-    """Index each of `silos` in turn, and search it for all `questions`."""
+    """Index each of `silos` in turn, and search it for all `questions`.
+
+    With several values of `has_word_vectors`, the result has all batches for each.
+    """
     batches, document_ids = [], {}
-    for start in range(0, len(questions), batch_size):
+    modes = has_word_vectors if isinstance(has_word_vectors, tuple) else (has_word_vectors,)
+    for has_vectors, start in product(modes, range(0, len(questions), batch_size)):
         queries = list(map(read_question, questions[start : start + batch_size]))
         plans = PlanColumns(list(map(create_plan, queries)), TOP_K)
         replies = np.zeros(len(silos), get_reply_dtype(plans.shape))
-        batches.append(SearchedBatch(queries, plans, replies, has_word_vectors))
+        batches.append(SearchedBatch(queries, plans, replies, has_vectors))
     for index, documents in enumerate(silos):
         has_sars = any(document.type == "sar" for document in documents)
         excluded_types: frozenset[DocumentType] = frozenset([] if has_sars else ["sar"])
@@ -97,10 +110,8 @@ def search_silos(
             ) as collection,
         ):
             collection.set_population(population or max(sum(map(len, silos)), 1))
-            collection.set_word_table(load_word_table(HUB_DIGEST if has_word_vectors else None))
             collection.add_documents(documents)
-            for queries, plans, replies, _ in batches:
-                replies[index] = collection.search(plans, np.ones(len(queries), bool), math.inf)
+            search_batches(collection, batches, index)
             document_ids |= {collection.get_reference(item.id): item.id for item in documents}
     return SearchResults(batches, document_ids)
 

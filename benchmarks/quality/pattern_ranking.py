@@ -1,4 +1,7 @@
-"""Measure the order of members, and what silos release, at the sizes of `pattern_sizes`."""
+"""Score a file of labelled patterns: matches, the order of members, and what silos release.
+
+The rows are the sizes of `pattern_sizes` among real complaints, and then bank notes alone.
+"""
 
 import argparse
 from collections.abc import Sequence
@@ -7,6 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.quality.in_process import SearchedBatch
+from benchmarks.quality.one_style import add_filler
 from benchmarks.quality.pattern_sizes import (
     SIZES,
     Pattern,
@@ -19,6 +23,7 @@ from benchmarks.reply_records import read_cells
 from fedanswer.enclave.answering.patterns import grade_patterns
 
 PRECISIONS = (0.78, 0.9)
+NOTE_MEMBER_COUNT = 120
 
 
 def measure_ranking(
@@ -63,12 +68,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path, help="public corpora; see docs/quality.md")
     parser.add_argument("pattern_file", type=Path, help="a JSON list of `Pattern` objects")
+    parser.add_argument("--routine-notes", type=Path, help="further bank notes, one on each line")
+    parser.add_argument("--show-errors", action="store_true", help="print each wrong full match")
     arguments = parser.parse_args()
     patterns, filler = load_patterns(arguments.pattern_file), load_filler(arguments.data_directory)
-    for member_count, passage_count in SIZES:
+    notes = arguments.routine_notes.read_text().splitlines() if arguments.routine_notes else []
+    note_patterns, notes = add_filler(patterns, notes)
+    runs = [("complaints", patterns, filler, *size) for size in SIZES]
+    runs.append(("notes", note_patterns, notes, NOTE_MEMBER_COUNT, len(notes) // NOTE_MEMBER_COUNT))
+    for name, patterns, filler, member_count, passage_count in runs:
         results = search_members(patterns, filler, member_count, passage_count)
-        figures = measure_patterns(patterns, *results, False), measure_ranking(patterns, *results)
-        print(f"members={member_count} passages={passage_count}", *figures, flush=True)
+        figures = measure_patterns(patterns, *results, arguments.show_errors)
+        size = f"filler={name} members={member_count} passages={passage_count}"
+        print(size, figures, measure_ranking(patterns, *results), flush=True)
 
 
 if __name__ == "__main__":

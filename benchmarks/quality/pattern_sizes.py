@@ -4,10 +4,10 @@ A holder counts only if one of its labelled records is cited at that grade.
 """
 
 import argparse
-import math
 import re
 import tempfile
 from collections.abc import Iterator, Sequence
+from itertools import product
 from pathlib import Path
 from random import Random
 
@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.quality.cases import Case, Dataset
-from benchmarks.quality.in_process import TOP_K, SearchedBatch, read_question
+from benchmarks.quality.in_process import TOP_K, SearchedBatch, read_question, search_batches
 from benchmarks.quality.planted import CorpusBuilder
 from benchmarks.quality.public import load_many_complaints
 from fedanswer.common.protocol.document import Document
@@ -25,8 +25,6 @@ from fedanswer.common.protocol.plans import create_plan
 from fedanswer.member.answers.citations import read_citations
 from fedanswer.member.index.reply_columns import PlanColumns, get_reply_dtype
 from fedanswer.member.storage.collection import Collection
-from fedanswer.member.vectors.model import HUB_DIGEST
-from fedanswer.member.vectors.table import load_word_table
 
 PATTERN_DIRECTORY = Path(__file__).parent / "data/patterns"
 SIZES = ((12, 1_000), (120, 1_000), (12, 120_000))  # Members, and the passages of each.
@@ -83,26 +81,39 @@ def load_filler(data_directory: Path) -> list[str]:
 
 
 def search_members(
-    patterns: list[Pattern],
-    filler: list[str],
-    member_count: int,
-    passage_count: int,
-    has_word_vectors: bool = True,
+    patterns: list[Pattern], filler: list[str], member_count: int, passage_count: int
 ) -> tuple[SearchedBatch, dict[bytes, str]]:
     """Return all replies, and the text of each reference. Large members share their filler."""
-    queries = [read_question(pattern.question) for pattern in patterns]
-    plans = PlanColumns(list(map(create_plan, queries)), TOP_K)
-    batch = SearchedBatch(
-        queries, plans, np.zeros(member_count, get_reply_dtype(plans.shape)), has_word_vectors
-    )
+    [[batch]], texts = search_pattern_sets([patterns], filler, member_count, passage_count, [True])
+    return batch, texts
+
+
+def _assign_records(patterns: list[Pattern], member_count: int) -> list[list[str]]:
     records: list[list[str]] = [[] for _ in range(member_count)]
     for pattern in patterns:
         texts = pattern.records + pattern.other_records
         members = Random(pattern.question).sample(range(member_count), len(texts))
         for member, text in zip(members, texts, strict=True):
             records[member].append(text)
+    return records
+
+
+def search_pattern_sets(
+    pattern_sets: Sequence[list[Pattern]],
+    filler: list[str],
+    member_count: int,
+    passage_count: int,
+    vector_modes: Sequence[bool],
+) -> tuple[list[list[SearchedBatch]], dict[bytes, str]]:
+    """Return a batch for each set and mode. The sets share the filler, but not their records."""
+    batches, texts_by_reference = [], {}
+    for patterns in pattern_sets:
+        queries = [read_question(pattern.question) for pattern in patterns]
+        plans = PlanColumns(list(map(create_plan, queries)), TOP_K)
+        replies = np.zeros(member_count, get_reply_dtype(plans.shape))
+        batches.append([SearchedBatch(queries, plans, replies.copy(), m) for m in vector_modes])
+    records = [_assign_records(patterns, member_count) for patterns in pattern_sets]
     group_size = 1 if member_count * passage_count <= len(filler) else member_count
-    texts_by_reference = {}
     for first in range(0, member_count, group_size):
         with tempfile.TemporaryDirectory() as path, Collection(Path(path), bytes(32)) as collection:
 
@@ -114,15 +125,12 @@ def search_members(
                 )
                 return [document.id for document in documents]
 
-            collection.set_word_table(load_word_table(HUB_DIGEST if has_word_vectors else None))
             add_texts(f"filler-{first}", filler[first * passage_count :][:passage_count])
-            for member in range(first, first + group_size):
-                document_ids = add_texts(f"record-{member}", records[member])
-                batch.replies[member] = collection.search(
-                    plans, np.ones(len(queries), bool), math.inf
-                )
+            for index, member in product(range(len(records)), range(first, first + group_size)):
+                document_ids = add_texts(f"record-{index}-{member}", records[index][member])
+                search_batches(collection, batches[index], member)
                 collection.retract_documents(document_ids)
-    return batch, texts_by_reference
+    return batches, texts_by_reference
 
 
 def measure_patterns(

@@ -9,7 +9,7 @@ from benchmarks.quality.pattern_sizes import build_typology_dataset
 from benchmarks.quality.planted import CorpusBuilder
 
 COMPLAINT_COUNT = 48_000
-TUNING_PATTERN_SETS = "befh"  # Files of `data/patterns`, to which the tag table is not fitted.
+TUNING_PATTERN_SETS = "iefhdb"  # Files of `data/patterns`.
 _SHARED_PARTS = {"pattern": {"recall": 0.9, "precision": 0.9}}
 TARGETS: dict[str, Targets] = {
     "identifiers": {

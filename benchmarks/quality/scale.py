@@ -7,6 +7,7 @@ Words are drawn independently, which holds for generated text but not for real p
 
 import argparse
 from collections.abc import Iterator, Sequence
+from itertools import cycle
 from pathlib import Path
 from typing import get_args
 
@@ -54,7 +55,11 @@ def add_statistics(replies: Records, sources: Records, scale: float) -> None:
 
 
 def search_large_silos(
-    data_directory: Path, split: Split, silo_count: int, document_count: int, has_vectors: bool
+    data_directory: Path,
+    split: Split,
+    silo_count: int,
+    document_count: int,
+    has_vectors: bool | tuple[bool, ...],
 ) -> tuple[Dataset, SearchResults]:
     """Return planted and absent patterns, and the replies of silos of `document_count`."""
     generator, text_file = np.random.default_rng(0), data_directory / "cfpb/complaints-large.csv.gz"
@@ -76,7 +81,7 @@ def search_large_silos(
     for silo in dataset.silos:
         silo += create_documents("chance", [text for each in sources for text in next(each)])
     results = search_silos(dataset.silos, questions, has_vectors)
-    for batch, sample in zip(results.batches, samples, strict=True):
+    for batch, sample in zip(results.batches, cycle(samples)):
         add_statistics(batch.replies, sample.replies, scale)
     return dataset, results
 

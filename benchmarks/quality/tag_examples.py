@@ -1,6 +1,6 @@
 """The labelled texts to which the tag table is fitted, as the index's terms."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
 from random import Random
@@ -15,7 +15,6 @@ from fedanswer.member.text.terms import hash_key, hash_word
 from fedanswer.member.text.words import stem_word
 
 NOTE_DIRECTORY = Path(__file__).parent / "data/typology_notes"
-TAG_PATTERN_SETS = "acd"  # Files of `data/patterns`. The enclave's model is fitted to others.
 NO_TYPOLOGY = -1
 CUE_SAMPLE_COUNT = 12
 
@@ -41,15 +40,15 @@ def _read_notes(path: Path) -> Iterator[Note]:
             yield Note(text, typology, marker == "+")
 
 
-def load_notes() -> list[Note]:
-    """Return the notes of NOTE_DIRECTORY, and the records of TAG_PATTERN_SETS."""
+def load_notes(set_names: Iterable[str]) -> list[Note]:
+    """Return the notes of NOTE_DIRECTORY, and the records of some files of `data/patterns`."""
     notes = [note for path in sorted(NOTE_DIRECTORY.glob("*.txt")) for note in _read_notes(path)]
-    for name in TAG_PATTERN_SETS:
+    for name in set_names:
         for pattern in load_patterns(PATTERN_DIRECTORY / f"{name}.json"):
-            typology = find_typologies(read_question(pattern.question).pattern.split())[0]
-            index = load_typologies().index(typology)
-            notes += [Note(text, index, True) for text in pattern.records]
-            notes += [Note(text, index, False) for text in pattern.other_records]
+            for typology in find_typologies(read_question(pattern.question).pattern.split())[:1]:
+                index = load_typologies().index(typology)
+                notes += [Note(text, index, True) for text in pattern.records]
+                notes += [Note(text, index, False) for text in pattern.other_records]
     return notes
 
 

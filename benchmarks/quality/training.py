@@ -1,6 +1,6 @@
 """Projected gradient descent (Adam) for the monotone pattern model."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -9,15 +9,16 @@ from fedanswer.enclave.answering.features import Features
 from fedanswer.enclave.answering.model import OUTPUT_COUNT, Model
 
 HIDDEN_UNIT_COUNT = 14
-STEP_COUNT = 15_000
+STEP_COUNT = 8000
 BATCH_SIZE = 1024
 RESAMPLING_STEP_COUNT = 1000
 MIN_SAMPLED_ERROR = 0.005
 LEARNING_RATE = 0.03
-WEIGHT_DECAYS = {False: 6e-5, True: 7e-5}  # By `has_cues`.
+WEIGHT_DECAY, DISTILLATION_DECAY = 5e-5, 1e-6
 OUTPUT_WEIGHTS = (4, 1)  # The outputs share the hidden units, and a match matters more.
 
-_DECREASING = "missing_term missing_share missing_run missing_part length negated_weight silo_count"
+_DECREASING = """missing_term missing_share missing_run missing_part length is_cleared
+    negated_weight silo_count"""
 _UNCONSTRAINED = "literalness pattern_weight term_count unknown_share familiarity passage_count"
 # The sign of each feature's effect on both outputs, or 0 if it may have either.
 FEATURE_SIGNS = Features(
@@ -33,9 +34,20 @@ class Examples(NamedTuple):
 
     inputs: np.ndarray  # [example, slot, input]
     is_covered: np.ndarray  # [example, slot]: the passage has a cue, or a word close to some term.
-    labels: np.ndarray  # [example]
+    labels: np.ndarray  # [example, output]: the probability of a holder.
     weights: np.ndarray  # [example, output]
-    has_cues: np.ndarray  # [example]: patterns with cues have a model of their own.
+    shares: np.ndarray  # [example, model]: of its weights, in the models without and with cues.
+
+    def select_rows(self, rows: np.ndarray) -> "Examples":
+        return Examples(*(column[rows] for column in self))
+
+    def select_model(self, has_cues: bool) -> "Examples":
+        selected = self.select_rows(self.shares[:, int(has_cues)] > 0)
+        return selected._replace(weights=selected.weights * selected.shares[:, [int(has_cues)]])
+
+
+def join_examples(parts: Iterable[Examples]) -> Examples:
+    return Examples(*map(np.concatenate, zip(*parts, strict=True)))
 
 
 def _compute_errors(model: Model, examples: Examples) -> np.ndarray:
@@ -45,7 +57,7 @@ def _compute_errors(model: Model, examples: Examples) -> np.ndarray:
     slots = np.where(examples.is_covered, log_odds, -np.inf).argmax(axis=2, keepdims=True)
     probabilities = (1 + np.tanh(np.take_along_axis(log_odds, slots, axis=2) / 2)) / 2
     errors = np.zeros_like(log_odds)
-    residuals = (probabilities - examples.labels[:, None]) * examples.weights.T[..., None]
+    residuals = (probabilities - examples.labels.T[..., None]) * examples.weights.T[..., None]
     np.put_along_axis(errors, slots, residuals, axis=2)
     return errors
 
@@ -59,7 +71,7 @@ def _sample_batches(
         priorities += MIN_SAMPLED_ERROR * examples.weights.sum(axis=1)
         shares = priorities / priorities.sum()
         for rows in generator.choice(len(shares), (RESAMPLING_STEP_COUNT, BATCH_SIZE), p=shares):
-            batch = Examples(*(column[rows] for column in examples))
+            batch = examples.select_rows(rows)
             yield batch._replace(
                 weights=batch.weights / np.float32(BATCH_SIZE * shares[rows, None])
             )
@@ -74,10 +86,10 @@ def _compute_gradients(model: Model, examples: Examples) -> Model:
     return Model(hidden_errors.T @ inputs, np.hstack([errors @ inputs, errors @ activations]))
 
 
-def train_model(examples: Examples, seed: int = 0) -> Model:
+def train_model(examples: Examples, seed: int = 0, decay: float = WEIGHT_DECAY) -> Model:
     """Return a model whose parameters have FEATURE_SIGNS."""
     generator, weights = np.random.default_rng(seed), examples.weights * OUTPUT_WEIGHTS
-    totals, decay = weights.sum(axis=1), WEIGHT_DECAYS[bool(examples.has_cues[0])]
+    totals = weights.sum(axis=1)
     sample = examples.inputs[generator.choice(len(totals), 100_000, p=totals / totals.sum()), 0, 1:]
     standardization = np.diag([1, *(1 / (sample.std(axis=0) + 0.01))]).astype(np.float32)
     standardization[1:, 0] = -sample.mean(axis=0) * standardization.diagonal()[1:]
@@ -104,6 +116,17 @@ def train_model(examples: Examples, seed: int = 0) -> Model:
     for matrix in model:
         matrix[:, : len(standardization)] @= standardization
     return model
+
+
+def distil_models(examples: Examples, models: Sequence[Model], anchors: Examples) -> Model:
+    """Return one model that predicts the mean log odds of `models`, and the labels of `anchors`."""
+    inputs = examples.inputs.reshape(-1, examples.inputs.shape[2]).T
+    log_odds = sum(model.compute_log_odds(inputs) for model in models) / len(models)
+    log_odds = np.reshape(log_odds, (OUTPUT_COUNT, *examples.is_covered.shape))
+    labels = (1 + np.tanh(np.where(examples.is_covered, log_odds, -np.inf).max(axis=2).T / 2)) / 2
+    return train_model(
+        join_examples([examples._replace(labels=labels), anchors]), decay=DISTILLATION_DECAY
+    )
 
 
 def format_model(model: Model) -> str:

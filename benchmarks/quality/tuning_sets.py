@@ -3,7 +3,6 @@
 from typing import NamedTuple
 
 from benchmarks.quality.pattern_sizes import SIZES
-from benchmarks.quality.patterns import TUNING_PATTERN_SETS
 
 
 class TuningSet(NamedTuple):
@@ -31,8 +30,8 @@ TUNING_SETS = [
         "variants": [(120, 500, 1), (120, 500, 1), (120, 50, 0.4), (20, 10, 0.2)],
         "paraphrased": [(120, 200, 0.7), (30, 10, 0.4)],
         "workload": [(60, 1000, 0.3), (12, 200, 0.2)],
-        "retellings": [(120, 0, 0.5)],
-        "off-topic": [(120, 0, 1)],
+        "retellings": [(120, 0, 1)],
+        "off-topic": [(120, 0, 4)],
         "robocalls": [(120, 0, 4)],
         "topics": [(120, 0, 0.3)],
         "scifact-random": [(120, 0, 1)],
@@ -46,11 +45,7 @@ TUNING_SETS = [
             (20, 20_000_000, 0.5),
             (60, 5000, 0.5),
         ],
-        **{
-            f"patterns/{name}": [(*size, 1 if name == "b" else 2) for size in SIZES]
-            for name in TUNING_PATTERN_SETS
-        },
-        **{f"patterns/{name}/notes": [(120, 0, 0.5)] for name in TUNING_PATTERN_SETS},
+        "patterns": [*[(*size, 1) for size in SIZES], (120, 0, 0.3)],
         **{f"investigator_questions_{number}": [(12, 500, 0.7)] for number in range(1, 6)},
     }.items()
     for size in sizes
@@ -66,11 +61,11 @@ COSTS = {
     "pattern": ((7, 9), (1.5, 0.15)),
     "short_pattern": ((0.8, 3), (0.3, 0.05)),
     "loose_pattern": ((0.1, 2.5), (0.1, 0.03)),
-    "narrative": ((1, 1.3), (0.3, 0.07)),
+    "narrative": ((1.6, 1.3), (0.3, 0.07)),
     "scattered_narrative": ((0.3, 0.3), (0.1, 0.02)),
     "absent_intent": ((0, 0), (0.02, 0.005)),
-    "unplanted_scheme": ((0, 0), (0.15, 0.01)),
-    "near_miss": ((0, 0), (1.4, 0)),
+    "unplanted_scheme": ((0, 0), (0.15, 0.015)),
+    "near_miss": ((0, 0), (0.8, 0)),
     "typology": ((0.8, 1.2), (1.1, 0.12)),
     "question": ((0.3, 8), (2.5, 0.25)),
     **dict.fromkeys(("absent_keywords", "claim", "trivia", "unanswerable"), ((0, 0), (3, 0.03))),
@@ -81,18 +76,27 @@ COSTS = {
 # A record that shares a part of the scheme is a useful lead.
 _SHARED_PART_COSTS = {"pattern": ((4, 1), (3.2, 0.005)), "narrative": ((0.3, 0.3), (0.15, 0.001))}
 SET_COSTS = {
-    **dict.fromkeys(("composites", "variants"), _SHARED_PART_COSTS),
+    "variants": _SHARED_PART_COSTS,
+    "composites": _SHARED_PART_COSTS | {"pattern": ((20, 1), (7, 0.005))},
     "reworded": _SHARED_PART_COSTS | {"pattern": ((8, 2), (2.8, 0.005))},
-    "paraphrased": {"pattern": ((1, 1), (0.4, 0.005)), "near_miss": ((0, 0), (0.05, 0))},
+    "retellings": {"narrative": ((5, 1.5), (0.3, 0.07))},
+    "paraphrased": {"pattern": ((2, 1), (0.4, 0.005)), "near_miss": ((0, 0), (0.05, 0))},
     "large-workload": {"pattern": ((5, 10), (10, 0.02)), "unanswerable": ((0, 0), (10, 0.03))},
     "few-typologies": {"typology": ((5, 6), (4, 0.3))},
     **{name: {"unanswerable": ((0, 0), (3, 0.4))} for name in ("schemes", "few-schemes")},
-    **{
-        each.name: {"typology": ((0.8, 3), (1.1, 0.08))}
-        for each in TUNING_SETS
-        if each.name.startswith("patterns/")
-    },
+    "patterns": {"typology": ((2.4, 8), (4.4, 0.5))},
     "workload": dict.fromkeys(("pattern", "narrative"), ((1, 10), (1, 0.5))),
 }
 # In the model with cues, tags would otherwise blur the schemes of one typology.
-CUE_WEIGHTS = {"composites": 3, "variants": 3, "reworded": 3, "complaints": 1.7, "robocalls": 2}
+CUE_WEIGHTS = {"composites": 3, "variants": 3, "reworded": 3, "complaints": 1.7, "robocalls": 4}
+CUE_COSTS = {
+    "pattern": ((18, 9), (1.5, 0.15)),
+    "short_pattern": ((3, 7), (0.3, 0.05)),
+    "unplanted_scheme": ((0, 0), (0.6, 0.04)),
+}
+# That model also learns from these kinds without cues, which show when the words alone suffice.
+DESCRIPTION_KINDS, DESCRIPTION_SHARE = (
+    ("pattern", "near_miss", "short_pattern", "loose_pattern"),
+    0.15,
+)
+PATTERN_SET_WEIGHTS = {"i": 2.5, "e": 1, "f": 1.5, "h": 1.5, "d": 1, "b": 0.5}

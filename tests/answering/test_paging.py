@@ -60,13 +60,14 @@ def test_pages_cite_every_record_once(tmp_path, seed):
     assert sorted(map(int, cited_ids)) == list(range(len(texts)))
 
 
-@pytest.mark.parametrize("first", ["We confirmed check washing.", "It was not check washing."])
+@pytest.mark.parametrize("first", ["We confirmed check waxing.", "It was not check waxing."])
 def test_match_after_passages_that_are_no_match_is_announced(tmp_path, first):
-    match, filler = "We confirmed check washing.", "The branch reviewed routine paperwork. "
+    match, filler = "We confirmed check waxing.", "The branch reviewed routine paperwork. "
     with open_collection(tmp_path) as collection:
-        import_texts(collection, [first, "Washing.", "Washing.", filler * 20 + match])
-        pages = list(list_pages(collection, parse_question("check washing")))
-    assert [len(answer.citations) for answer in pages] == [1, 1]
+        import_texts(collection, [first, "Waxing.", "Waxing.", filler * 20 + match])
+        pages = list(list_pages(collection, parse_question("check waxing")))
+    assert all(each.is_partial for each in pages[0].citations[1:])
+    assert [[each.is_partial for each in page.citations] for page in pages[1:]] == [[False]]
 
 
 @pytest.mark.parametrize(("record_count", "expected_notice_count"), [(29, 0), (31, 1)])

@@ -45,7 +45,14 @@ def list_rows(answer, party_filter=None):
 def test_unstated_and_uncited_records_keep_their_holder(tmp_path, party_filter, removed_index):
     answer = ask_silos(tmp_path, ATTRIBUTES)
     expected = {silo for i, silo in enumerate(sorted(answer.contributed)) if i != removed_index}
-    assert {match.silo for match in party_filter.select_matches(answer)} == expected
+    filtered = party_filter.filter_answer(answer)
+    assert {match.silo for match in filtered.matches} == expected
+    assert len(answer.matches) == len(ATTRIBUTES) and filtered.citations == answer.citations
+    if removed_index is None:
+        assert filtered is answer
+    else:
+        assert filtered.filter.omitted_silos == [sorted(answer.contributed)[removed_index]]
+        assert filtered.text.startswith("The filter omits 1 of 5 listed members")
     assert {row.silo for row in list_rows(answer, party_filter)[0]} == expected
 
 

@@ -155,12 +155,12 @@ def test_work_limit_of_a_pattern_finds_the_holder_or_names_its_member(monkeypatc
     outcomes = set()
     for work_limit in (10_000, 10_000_000):
         monkeypatch.setattr("fedanswer.member.index.search.BASE_WORK_LIMIT", work_limit)
-        answer = ask_question(
-            [[HOLDER, *scattered, *background], background], "mobile check washing"
-        )
+        texts = [HOLDER.replace("check washing", "paid washing"), *scattered, *background]
+        answer = ask_question([texts, background], "mobile paid washing")  # It has no typology.
         gaps = [item.silos for item in answer.not_searched if item.text == PARTIAL_PATTERN_RECORDS]
         assert gaps in ([], [["bank-0"]])
-        outcomes.add((0 in get_grades(answer), bool(gaps)))
+        is_found = any("We confirmed" in (each.excerpt or "") for each in answer.citations)
+        outcomes.add((is_found, bool(gaps)))
     assert outcomes == {(False, True), (True, False)}
 
 

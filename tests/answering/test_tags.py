@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer import parse_question
-from fedanswer.common.protocol.cells import CLEARED_TAG_SCORE
+from fedanswer.common.protocol.cells import CLEARED_TAG_SCORE, MIN_TAG_LOG_ODDS, TAG_SCORE_SCALE
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.member.glossary.typologies import load_typologies
@@ -21,7 +21,7 @@ from tests.index.support import get_document_ids, get_text, open_collection, sea
 QUESTION = "grandparent scam"
 RECORD = (
     "A sobbing young man phoned the widow, saying he was her grandson and had been arrested. "
-    "She gave a driver the cash for his bail. The boy was at home."
+    "She wired his lawyer the money for bail. The boy was at home."
 )
 # BM25 ranks this first, since it is short and has more cues.
 CUE_LIST = "Attorney, courier, parents, nephew, niece, son and daughter verified the bond. No loss."
@@ -50,15 +50,33 @@ def collection(tmp_path):
 
 def test_new_table_has_a_new_analyzer_version():
     digest = hashlib.sha256(TAG_TABLE_PATH.read_bytes()).hexdigest()[:16]
-    assert {"c096432df798e203": 15}[digest] <= ANALYZER_VERSION
+    assert {"71f496adceb34781": 15}[digest] <= ANALYZER_VERSION
 
 
-def test_cues_of_each_typology_select_its_tag():
+def test_table_has_the_cues_of_each_typology():
     table = load_tag_table()[0]
-    rows = {term: row for row, term in enumerate(table["terms"].tolist())}
-    for index, typology in enumerate(load_typologies()):
-        weights = table["weights"][[rows[hash_word(cue)] for cue in typology.cues[:24]]]
-        assert weights[:, FIRST_TAG:].sum(axis=0).argmax() == index, typology.names
+    for tag, typology in enumerate(load_typologies(), FIRST_TAG):
+        terms = table["terms"][table["cue_tags"][:, tag // 64] >> tag % 64 & 1 > 0]
+        assert set(terms.tolist()) == set(map(hash_word, typology.cues)), typology.names
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "Customers sending money to an online sweetheart they have never met",
+        "romance scam or grandparent scam",
+        "check kiting, ransomware or romance scams",
+    ],
+)
+def test_each_typology_of_a_description_or_a_list_has_its_tag(collection, question):
+    record = (
+        "The widow has wired her savings to a man from a dating site who says that he is an "
+        "engineer on an oil rig. He promised to marry her, and each visit is cancelled."
+    )
+    add_copies(collection, "record", record, 1)
+    reply = search_plans(collection, [create_plan(parse_question(question))])
+    slot = get_document_ids(collection, reply).index("record-0")
+    assert reply["tag_scores"][0, slot] > -MIN_TAG_LOG_ODDS * TAG_SCORE_SCALE
 
 
 @pytest.mark.parametrize("padding", ["", "The branch reviewed routine paperwork that day. " * 18])

@@ -200,6 +200,7 @@ def test_quota_follows_the_subject_when_the_name_changes(client, issuer, cluster
         (b'{"question": "\xff"}', (400, "invalid_request")),
         (b'{"question": "mule", "investigator": "other"}', (400, "invalid_request")),
         (b'{"question": "mule", "since": "March"}', (400, "invalid_request")),
+        (b'{"question": "mule", "roles": ["mule"]}', (400, "invalid_request")),
         (b'{"question": ""}', (400, "invalid_question")),
         (b'{"question": "mule", "exclude_silos": ["absent"]}', (400, "unknown_silo")),
         (b'{"question": "%s"}' % (b"mule " * 9000), (413, "question_too_long")),

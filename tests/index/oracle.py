@@ -5,7 +5,6 @@ import numba
 from fedanswer.member.index.kernels.candidates import find_eligible_passages
 from fedanswer.member.index.kernels.collector import (
     offer_passage,
-    start_cue_search,
     start_query,
     write_page,
 )
@@ -13,7 +12,7 @@ from fedanswer.member.index.kernels.forward import decode_passage
 from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, MAX_RANKING_TERMS
 from fedanswer.member.index.kernels.promotion import MAX_COMPLETE_PASSAGES
-from fedanswer.member.index.kernels.query import bind_query, load_query, prepare_batch
+from fedanswer.member.index.kernels.query import bind_query, prepare_batch
 from fedanswer.member.index.kernels.scoring import (
     rescore_results,
     score_passage,
@@ -172,18 +171,14 @@ def rank_passages(batch, query_count, segments, saturations, workspaces):
     prepare_batch(batch, segments, workspace)
     for query_index in range(query_count):
         start_query(workspace, batch, query_index)
-        is_searching = True
-        while is_searching:
-            for segment in segments:
-                bind_query(query, segment)
-                for index in range(segment.passage_count if collector.capacity else 0):
-                    if find_eligible_passages(query, segment, index >> 6) >> (index & 63) & 1:
-                        weights = query.ranking_weights
-                        score = score_passage(workspace, segment, index, weights, saturations)
-                        offer_passage(collector, segment, index, score)
-            rescore_results(workspace, segments, saturations)
-            is_searching = start_cue_search(workspace, batch)
-        load_query(query, batch, query_index)
+        for segment in segments:
+            bind_query(query, segment)
+            for index in range(segment.passage_count if collector.capacity else 0):
+                if find_eligible_passages(query, segment, index >> 6) >> (index & 63) & 1:
+                    weights = query.ranking_weights
+                    score = score_passage(workspace, segment, index, weights, saturations)
+                    offer_passage(collector, segment, index, score)
+        rescore_results(workspace, segments, saturations)
         fields = get_fields(batch)
         promote_passages(segments, saturations, workspace, fields.top_k, fields.pages[query_index])
         write_page(collector, batch)

@@ -35,14 +35,24 @@ def test_empty_collection_contributes_no_passage(collection):
 
 
 def test_reply_describes_the_passage(collection):
-    add_texts(collection, hit="José 🙂 saw mule cash. Mule mule wire.", other="Wire desk.")
+    add_texts(collection, hit="José 🙂 saw mule cash. Mule mule wire.", other="Wire desk mule.")
     reply = search_plans(collection, [create_plan("zebra"), create_plan("mule wire zebra")])
     assert get_document_ids(collection, reply, 0) == []
     assert get_document_ids(collection, reply, 1) == ["hit", "other"]
     assert get_text(reply, 1) == "José 🙂 saw mule cash. Mule mule wire."
-    assert get_text(reply, 1, slot=1) == "Wire desk."
-    assert reply["passage_frequencies"][8:12].tolist() == [1, 2, 0, 0]
+    assert get_text(reply, 1, slot=1) == "Wire desk mule."
+    assert reply["passage_frequencies"][8:12].tolist() == [2, 2, 0, 0]
     assert reply["passage_count"] == 2
+
+
+def test_weak_passage_after_the_first_has_no_features_and_no_excerpt(collection):
+    add_texts(collection, hit="Mule wire, mule wire.", weak="Wire desk.", name="The lavozak desk.")
+    reply = search_plans(collection, [create_plan("mule wire zebra lavozak giraffe")])
+    slots = {name: slot for slot, name in enumerate(get_document_ids(collection, reply))}
+    assert {name for name, slot in slots.items() if get_text(reply, 0, slot)} == {"hit", "name"}
+    assert not reply["term_frequencies"][slots["weak"]].any()
+    first = search_plans(collection, [create_plan("desk zebra giraffe antelope")])
+    assert "desk" in get_text(first)
 
 
 def test_phrase_must_be_consecutive_in_one_sentence(collection):

@@ -62,6 +62,8 @@ def test_request_frame_adds_no_term(template):
     [
         ("wires with no invoice", ["invoice"]),
         ("large cash deposits without payroll activity, then wires", ["payroll"]),
+        ("companies with no employees moving large wires", ["employees"]),
+        ("wires with no prior warning", ["prior", "warning"]),
         ("elder fraud but not romance fraud", ["romance"]),
         ("the customer didn't authorize the transfer", ["authorize", "transfer"]),
     ],

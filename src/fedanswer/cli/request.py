@@ -10,13 +10,15 @@ import os
 import sys
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
-from typing import NoReturn
+from typing import NoReturn, get_args
 
 from fedanswer.cli.output import print_answer
 from fedanswer.common.config import PRIVATE_MODE, write_file
 from fedanswer.common.errors import UsageError
 from fedanswer.common.protocol.answer import Answer
+from fedanswer.common.protocol.grades import Disposition, Role
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
+from fedanswer.member.answers.party_filter import PartyFilter
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.profile import get_chain_path
 
@@ -60,6 +62,15 @@ def add_output_options(parser: argparse.ArgumentParser) -> None:
     """Add the options that `run_request` reads."""
     parser.add_argument("--json", action="store_true", help="Print JSON.")
     parser.add_argument("--receipt", type=Path, help="Write the signed receipt to this file.")
+    add_filter_options(parser)
+
+
+def add_filter_options(parser: argparse.ArgumentParser) -> None:
+    """Add the options of a `PartyFilter`."""
+    for name, values in (("role", Role), ("disposition", Disposition)):
+        text = f"Omit holders whose records all declare another {name}."
+        choices = get_args(values)
+        parser.add_argument(f"--{name}", action="append", default=[], choices=choices, help=text)
 
 
 def create_client(options: argparse.Namespace) -> AsyncClient:
@@ -84,14 +95,15 @@ def run_request(
 
     async def print_answers() -> None:
         try:  # Entering the client would load the question parser for `fetch` too.
-            async for answer in request(client):
+            async for saved in request(client):
+                answer = PartyFilter(options.role, options.disposition).filter_answer(saved)
                 if options.json:
                     sys.stdout.buffer.write(answer.to_json() + b"\n")
                 else:
                     print_answer(answer)
                 sys.stdout.flush()
                 if options.receipt:
-                    write_file(options.receipt, client.encode_receipt(answer), PRIVATE_MODE)
+                    write_file(options.receipt, client.encode_receipt(saved), PRIVATE_MODE)
         finally:
             await client.close()
 

@@ -7,9 +7,13 @@ import sys
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
-from typing import get_args
 
-from fedanswer.cli.request import check_output_path, create_asker_parser, create_client
+from fedanswer.cli.request import (
+    add_filter_options,
+    check_output_path,
+    create_asker_parser,
+    create_client,
+)
 from fedanswer.cli.selection import (
     add_select_option,
     is_interactive,
@@ -19,7 +23,6 @@ from fedanswer.cli.selection import (
 from fedanswer.common.config import PRIVATE_MODE, sync_directory, write_file
 from fedanswer.common.errors import RefusalError, UsageError
 from fedanswer.common.protocol.answer import Answer
-from fedanswer.common.protocol.grades import Disposition, Role
 from fedanswer.member.answers.coverage import EXCLUDED, MISSED
 from fedanswer.member.answers.party_filter import PartyFilter
 from fedanswer.member.screening.results import NOT_ASKED, ScreeningRow, format_table
@@ -126,9 +129,7 @@ def _parse_options(arguments: list[str], prog_name: str) -> argparse.Namespace:
     add("--date-order", choices=("mdy", "dmy"), help="For dates like 03/04/1984.")
     add("--search-masked-values", action="store_true", help="Spend lookups on masked numbers.")
     add("--repeat-missed", action="store_true", help="Add to --output what members missed.")
-    for name, values in (("role", Role), ("disposition", Disposition)):
-        text = f"Omit holders whose records all declare another {name}."
-        add(f"--{name}", action="append", default=[], choices=get_args(values), help=text)
+    add_filter_options(parser)
     add_select_option(parser, "The cells to send although they may be notes or passwords.")
     options = parser.parse_args(arguments)
     if not (options.output or options.dry_run):

@@ -128,13 +128,21 @@ class Audit(msgspec.Struct, frozen=True):
     outcomes: dict[str, str]
 
 
+class AppliedFilter(msgspec.Struct, frozen=True):
+    """The values that the reader accepted, and the members that it therefore took off `matches`."""
+
+    roles: list[Role]
+    dispositions: list[Disposition]
+    omitted_silos: list[str]
+
+
 @dataclass(repr=False, eq=False)  # A Struct could not build its largest fields on first use.
 class Answer:
     """A saved answer. `contributed`, `missed_deadline` and `excluded` partition the roster.
 
     `previous_answer_id` names the answer that this one completes with late replies. `stale_silos`
     contributed, but may lack recent records. `searched_document_share` is the contributors' share
-    of the members' declared sizes.
+    of the members' declared sizes. `filter` is not saved: a reader sets it.
     """
 
     id: str
@@ -153,6 +161,7 @@ class Answer:
     previous_answer_id: str | UnsetType | None = UNSET
     stale_silos: list[str] | UnsetType = UNSET
     searched_document_share: float | UnsetType = UNSET
+    filter: AppliedFilter | UnsetType = UNSET
 
     def to_json(self) -> bytes:
         """Return the canonical JSON, which is the same for every fetch of `id`."""

@@ -23,7 +23,7 @@ COMPACT_EXCERPT_BYTES = 160  # In the code of `excerpt_code`, which holds about 
 SPELLING_BYTES = 48
 RARITY_SCALE = 16
 # A tag score is TAG_SCORE_SCALE * (log odds - MIN_TAG_LOG_ODDS), or 0 for lower log odds.
-MIN_TAG_LOG_ODDS, TAG_SCORE_SCALE = -4, 20
+MIN_TAG_LOG_ODDS, TAG_SCORE_SCALE = -4, 14
 CLEARED_TAG_SCORE = 1  # Instead: it has the topic, but as routine business or a cleared alert.
 MAX_PHRASE_DISTANCE = 2  # Between the `term_positions` of two words of one phrase.
 

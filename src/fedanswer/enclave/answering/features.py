@@ -11,7 +11,7 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.cells import MAX_PHRASE_DISTANCE, TAG_SCORE_SCALE
+from fedanswer.common.protocol.cells import CLEARED_TAG_SCORE, MAX_PHRASE_DISTANCE, TAG_SCORE_SCALE
 from fedanswer.common.protocol.replies import Records
 from fedanswer.enclave.answering.statistics import (
     MAX_FITTED_PASSAGE_COUNT,
@@ -58,6 +58,7 @@ class Features(NamedTuple, Generic[Value]):
     cue_count: Value  # The cues of the pattern's typology that it holds (journal/cue-weight.md).
     cue_surprisal: Value  # Their IDF, over the logarithm of the consortium's passages.
     tag_surprisal: Value  # Its score for that typology, over the same (journal/typology-tags.md).
+    is_cleared: Value  # Its tag shows routine business or a cleared alert on that topic.
     negated_weight: Value  # The IDF of the words and cues that it negates, if there are cues.
     missing_term: Value  # The weight of the heaviest term that it lacks, and other passages hold.
     missing_share: Value  # The share of the squared weights in all such terms.
@@ -145,6 +146,13 @@ class PassageGroup:
         scores: Floats = self.read_slots("tag_scores") / np.float32(TAG_SCORE_SCALE)
         return scores * (self.is_released & (self._lengths >= MIN_TAGGED_LENGTH))
 
+    @cached_property
+    def is_cleared(self) -> NDArray[np.bool_]:
+        if not self.has_cues:
+            return np.zeros((1, 1), bool)
+        is_cleared: NDArray[np.bool_] = self.read_slots("tag_scores") == CLEARED_TAG_SCORE
+        return is_cleared
+
     def compute_features(self) -> Features[Floats]:
         statistics, weights, similarities = self.statistics, self.weights, self.term_similarities
         total_weights = weights.sum(axis=1, keepdims=True)
@@ -188,6 +196,7 @@ class PassageGroup:
             cue_count=cue_counts,
             cue_surprisal=cue_weights / log_counts,
             tag_surprisal=self.tag_scores / log_counts,
+            is_cleared=self.is_cleared.astype(np.float32),
             negated_weight=negated_weights / log_counts,
             missing_term=np.sqrt(missing_squares.max(axis=1)),
             missing_share=missing_squares.sum(axis=1) / (known_squares.sum(axis=1) + 0.1),

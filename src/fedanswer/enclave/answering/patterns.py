@@ -8,7 +8,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.common.protocol.cells import (
-    CLEARED_TAG_SCORE,
     MIN_TAG_LOG_ODDS,
     SIZE_CLASSES,
     TermClass,
@@ -194,6 +193,7 @@ def _grade_group(
     is_rare = is_distinctive & (rarities.sum(axis=1, keepdims=True) >= MIN_PHRASE_RARITY)
     is_topic = features.sentence_coverage >= MIN_TYPOLOGY_SENTENCE_COVERAGE * group.has_cues
     is_match |= is_phrase & is_rare & is_topic
+    is_match &= ~(is_phrase & group.is_cleared)  # A review names the scheme that it rules out.
     is_listed |= is_match | is_complete
     is_name = rarities >= MIN_NAME_RARITY
     name_terms = np.bitwise_or.reduce(term_bits * is_name, axis=1, keepdims=True)
@@ -210,15 +210,15 @@ def _grade_group(
     is_listed &= (features.coverage > 0) | has_cue
     grades = is_listed * _POSSIBLE
     queries, passages = cells = (is_match & is_listed).nonzero()
+    # A tagged record tells its scheme in other words, so it must negate much of the whole pattern.
     is_contradicted = _find_contradictions(
         group.weights[queries] * is_held[queries, :, passages],
+        group.weights[queries].sum(axis=1) * is_tagged[cells],
         term_bits[queries],
         negated_terms[queries],
         group.read_slots("negated_terms")[cells],
         group.read_slots("denied_terms")[cells],
     )
-    if group.has_cues:
-        is_contradicted |= group.read_slots("tag_scores")[cells] == CLEARED_TAG_SCORE
     grades[cells] = np.where(is_contradicted, _POSSIBLE, _MATCH)
     scores = np.where(is_phrase, PHRASE_LOG_ODDS * (1 + _score_literally(group)), log_odds[0])
     scores = np.maximum(np.rint((scores - MIN_LOG_ODDS) * LOG_ODDS_SCALE), 0)
@@ -262,14 +262,22 @@ def _has_distinctive_run(
 
 
 def _find_contradictions(
-    weights: Floats, term_bits: Bitmaps, asked: Bitmaps, negated: Bitmaps, denied: Bitmaps
+    weights: Floats,
+    min_totals: Floats,
+    term_bits: Bitmaps,
+    asked: Bitmaps,
+    negated: Bitmaps,
+    denied: Bitmaps,
 ) -> NDArray[np.bool_]:
     """Return whether each passage and the question's negated terms, `asked`, differ in polarity.
 
-    `weights[passage, term]` is zero for the terms that the passage lacks.
+    `weights[passage, term]` is zero for the terms that the passage lacks. A share is of their sum,
+    or of `min_totals` if that is more.
     """
     totals = ((np.stack([asked, negated, denied])[..., None] & term_bits > 0) * weights).sum(axis=2)
-    limits = np.outer([0, MIN_NEGATED_SHARE, MIN_DENIED_SHARE], weights.sum(axis=1))
+    limits = np.outer(
+        [0, MIN_NEGATED_SHARE, MIN_DENIED_SHARE], np.maximum(weights.sum(1), min_totals)
+    )
     is_contradicted: NDArray[np.bool_] = asked & (negated | denied) == 0
     is_contradicted &= (totals > limits).any(axis=0)
     return is_contradicted

@@ -1,11 +1,12 @@
 """Narrows an answer by what members declared about the matching party. No silo learns of it."""
 
 from collections.abc import Collection, Sequence
+from copy import copy
 from dataclasses import dataclass
 from typing import get_args
 
 from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.answer import Answer, Citation, Match, SubjectMatch
+from fedanswer.common.protocol.answer import Answer, AppliedFilter, Citation, Match, SubjectMatch
 from fedanswer.common.protocol.grades import Disposition, Role
 
 
@@ -44,6 +45,27 @@ class PartyFilter:
     def select_matches(self, answer: Answer) -> list[Match]:
         """Return the matches of `answer` that may have an accepted record."""
         return [match for match in answer.matches if self._accepts_match(answer, match)]
+
+    def filter_answer(self, answer: Answer) -> Answer:
+        """Return a copy with only the accepted `matches`, or `answer` if every value is accepted.
+
+        Citations keep their numbers, and the text says whom the filter omitted.
+        """
+        if not (self.roles or self.dispositions):
+            return answer
+        result = copy(answer)
+        vars(result).update(vars(answer))  # Its receipt is that of the saved answer.
+        result.matches = self.select_matches(answer)
+        accepted_silos = {match.silo for match in result.matches}
+        omitted = [match.silo for match in answer.matches if match.silo not in accepted_silos]
+        result.filter = AppliedFilter(sorted({*self.roles}), sorted({*self.dispositions}), omitted)
+        if omitted:
+            result.text = (
+                f"The filter omits {len(omitted)} of {len(answer.matches)} listed members, whose "
+                f"records declare another role or disposition: {', '.join(omitted)}. "
+                f"Without the filter:\n{answer.text}"
+            )
+        return result
 
     def _accepts_match(self, answer: Answer, match: Match) -> bool:
         subjects: Sequence[SubjectMatch] = match.subjects or ()

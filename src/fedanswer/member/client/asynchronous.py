@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from datetime import date
 from functools import partial
 from pathlib import Path
@@ -17,7 +17,7 @@ from fedanswer.common.errors import FedanswerError, RefusalError
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.credentials import Credential
 from fedanswer.common.protocol.encoding import decode_message
-from fedanswer.common.protocol.grades import CALL_ID_BYTES
+from fedanswer.common.protocol.grades import CALL_ID_BYTES, Disposition, Role
 from fedanswer.common.protocol.policy import Policy, PolicyChain, SignedPolicy
 from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.common.protocol.requests import (
@@ -33,6 +33,7 @@ from fedanswer.common.protocol.requests import (
 from fedanswer.common.protocol.supplements import join_records, read_supplement
 from fedanswer.common.selection import Selection
 from fedanswer.member.answers.expansion import expand_answer
+from fedanswer.member.answers.party_filter import PartyFilter
 from fedanswer.member.client.arguments import (
     create_ask,
     estimate_cost,
@@ -155,6 +156,8 @@ class AsyncClient:
         exclude_silos: Iterable[str] = (),
         excerpt_silos: Iterable[str] = (),
         exclude_exhausted: bool = False,
+        roles: Collection[Role] = (),
+        dispositions: Collection[Disposition] = (),
         is_bulk: bool | None = None,
         call_id: bytes | None = None,
     ) -> Answer:
@@ -168,9 +171,13 @@ class AsyncClient:
         `wait_for_all` waits up to 2.5 s for slow silos.
         With `excerpt_silos`, only those members are quoted. With `exclude_exhausted`, a silo at a
         daily limit is excluded, and does not refuse the query.
+        `roles` and `dispositions` omit from `matches` the members whose records all declare others.
         `is_bulk` declares automated work, and defaults to the profile's setting.
         `call_id` is 16 unguessable bytes, random by default. A prompt repeat is charged once.
         """
+        party_filter = (
+            PartyFilter(roles, dispositions) if (roles, dispositions) != ((), ()) else None
+        )
         is_bulk = self._profile.is_bulk if is_bulk is None else is_bulk
         create_operation = partial(
             create_ask,
@@ -200,13 +207,14 @@ class AsyncClient:
             create_operation = partial(create_operation, page_token=token)
         call.uses_thread = measure_question(question) > MAX_INLINE_PARSE_LENGTH
         try:
-            return await self._request_answer(create_operation, call)
+            answer = await self._request_answer(create_operation, call)
         except RefusalError as error:
             if error.code != "lookup_limit_exceeded":
                 raise
             from fedanswer.member.client.lookups import explain_lookup_refusal  # Loads the scanner.
 
             raise explain_lookup_refusal(error, create_operation().query) from None
+        return party_filter.filter_answer(answer) if party_filter else answer
 
     def _continue_page(self, investigator: str, create_operation: Callable[[], Ask]) -> Ask:
         return self._open_pages.add_token(investigator, create_operation())
@@ -239,7 +247,10 @@ class AsyncClient:
             "owner", WaitForMissed(answer.id, owner, "_proof" in vars(answer)), WaitForMissed
         )
         name = self._validate_investigator(investigator)
-        return await self._incomplete_calls.complete_answer(answer, operation, name)
+        second = await self._incomplete_calls.complete_answer(answer, operation, name)
+        if second is answer or not (applied := answer.filter):
+            return second
+        return PartyFilter(applied.roles, applied.dispositions).filter_answer(second)
 
     async def preview_screening(
         self,

@@ -11,11 +11,12 @@ from msgspec import UNSET, UnsetType
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import Answer
-from fedanswer.common.protocol.grades import CALL_ID_BYTES
+from fedanswer.common.protocol.grades import CALL_ID_BYTES, Disposition, Role
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import MAX_PAGE, Part, Query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE
 from fedanswer.common.selection import Selection
+from fedanswer.member.answers.party_filter import PartyFilter
 from fedanswer.member.client.arguments import prepare_ask
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.client.lookups import list_lookups
@@ -52,6 +53,9 @@ class Ask(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     excerpt_silos: frozenset[str] | UnsetType = UNSET
     exclude_exhausted: bool | UnsetType = UNSET
     is_bulk: bool | UnsetType = UNSET  # Automated work, which yields to investigators.
+    # These narrow only this response's `matches`. The saved answer has all of them.
+    roles: frozenset[Role] | UnsetType = UNSET
+    dispositions: frozenset[Disposition] | UnsetType = UNSET
 
 
 class ReceivedSubject(msgspec.Struct, frozen=True):
@@ -128,6 +132,11 @@ class Questions:
 
     async def ask_question(self, person: Person, ask: Ask) -> Answer:
         """Ask all members and return the saved answer."""
+        party_filter = PartyFilter(ask.roles or (), ask.dispositions or ())
+        ask = msgspec.structs.replace(ask, roles=UNSET, dispositions=UNSET)
+        return party_filter.filter_answer(await self._ask_once(person, ask))
+
+    async def _ask_once(self, person: Person, ask: Ask) -> Answer:
         if not ask.request_id:
             return await self._send_question(person, ask, None)
         request = msgspec.json.encode([person.investigator, ask], order="deterministic")

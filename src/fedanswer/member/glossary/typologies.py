@@ -10,7 +10,7 @@ from typing import NamedTuple
 from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.text.words import stem_word
 
-MIN_DESCRIPTION_WORDS = 3
+MIN_DESCRIPTION_WORDS, MIN_SPECIFIC_WORDS = 3, 2  # The others may be GENERIC_STEMS.
 MAX_DESCRIPTION_WORDS = 16  # A longer pattern is a narrative, and leaves too little room for cues.
 MAX_TYPOLOGIES = 3
 MIN_NARRATIVE_WORDS = 6  # Of one typology. A long text has fewer by chance.
@@ -72,10 +72,10 @@ def load_typology_names() -> frozenset[frozenset[str]]:
 def _list_candidates(stems: frozenset[str]) -> list[Typology]:
     """Return the typologies that have a name in `stems`, or enough of them for a description."""
     bitmaps, names = _index_typologies()
-    selected, by_count = 0, [-1] + [0] * MIN_DESCRIPTION_WORDS  # Those with at least i of `stems`.
+    selected, by_count = 0, [-1] + [0] * MIN_SPECIFIC_WORDS  # Those with at least i of `stems`.
     for stem in stems - GENERIC_STEMS or stems:
         bitmap = bitmaps.get(stem, 0)
-        for count in range(MIN_DESCRIPTION_WORDS, 0, -1):
+        for count in range(MIN_SPECIFIC_WORDS, 0, -1):
             by_count[count] |= by_count[count - 1] & bitmap
         for bit, name in names.get(stem, ()):
             if name <= stems:
@@ -124,7 +124,10 @@ def find_typologies(words: Sequence[str]) -> list[Typology]:
         names = [name for name in typology.names if name <= stems and name & shared]
         if names:
             return sum_weights(shared) + MIN_DESCRIPTION_WEIGHT + max(map(len, names))
-        return sum_weights(shared) if len(shared) >= MIN_DESCRIPTION_WORDS and not selected else 0
+        if selected or len(shared) < MIN_SPECIFIC_WORDS:
+            return 0
+        shared = typology.stems & stems
+        return sum_weights(shared) if len(shared) >= MIN_DESCRIPTION_WORDS else 0
 
     selected: list[Typology] = []
     while unexplained and len(selected) < MAX_TYPOLOGIES:

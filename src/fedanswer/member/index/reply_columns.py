@@ -21,8 +21,6 @@ from fedanswer.common.protocol.grades import REFERENCE_BYTES
 from fedanswer.common.protocol.plans import Plan
 from fedanswer.common.protocol.replies import PlanBatch
 
-OWN_TERM_WEIGHT = 0.35  # Beside cues, because a record that rules a pattern out has its words too.
-
 
 class BatchShape(NamedTuple):
     """The lengths of the columns' axes. The counts include padding."""

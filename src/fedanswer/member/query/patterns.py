@@ -85,9 +85,14 @@ def list_negations(question: Question, content: list[Token]) -> list[tuple[Token
     """Return each negating word, with the content tokens that follow it in its clause."""
     negations: list[tuple[Token, list[Token]]] = []
     content_set, scope = set(content), None
-    for token in question.tokens if question.keys & WORDS["negating"] else ():
+    for position, token in enumerate(question.tokens if question.keys & WORDS["negating"] else ()):
         key, has_punctuation = token.key, token.gap.strip(" \"'$")
-        if has_punctuation or key in _CLAUSE_ENDS or (scope and key in WORDS["preposition"]):
+        starts_phrase = key in WORDS["preposition"]
+        # In "no staff moving large wires", the participle starts a phrase that is not negated.
+        if scope and key.endswith("ing") and negations[-1][0].key == "no":
+            following = question.tokens[position + 1 : position + 2]
+            starts_phrase |= any(each in content_set and each.gap == " " for each in following)
+        if has_punctuation or key in _CLAUSE_ENDS or (scope and starts_phrase):
             scope = None
         is_number_sign = key == "no" and _NUMBER_AFTER_SIGN.match(question.text, token.end)
         if key in WORDS["negating"] and not (token.is_consumed or is_number_sign):

@@ -1,7 +1,7 @@
 """The fitted weights that tag a passage with typologies (journal/typology-tags.md).
 
-`python -m benchmarks.quality.fit_tags` writes `tags.bin`. Segments store tags, so a new table needs
-a new ANALYZER_VERSION.
+`python -m benchmarks.quality.fit` writes `tags.bin`. Segments store tags, so a new table needs a
+new ANALYZER_VERSION.
 """
 
 import mmap
@@ -26,6 +26,7 @@ PRIOR_TERM_COUNT = 16
 TAG_TABLE_DTYPE = np.dtype(
     [
         ("weights", "i1", (TAG_TERM_COUNT, TAG_COLUMN_COUNT)),
+        ("cue_tags", "<i8", (TAG_TERM_COUNT, TAG_COLUMN_COUNT // 64)),  # Of which it is a cue.
         ("terms", "<u8", TAG_TERM_COUNT),
         ("slots", "<i4", TAG_SLOT_COUNT),  # Linear-probing hash table of rows.
         ("incident_bias", "<f8"),

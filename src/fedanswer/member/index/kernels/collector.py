@@ -1,15 +1,14 @@
 """Keeps the best passages of distinct documents for a pattern, up to the end of the asked page.
 
-`results` is ordered by descending score. Of equal scores, the lower location wins. A pattern with
-cues is searched twice: the best passage for its own words precedes the ranking with the cues.
+`results` is ordered by descending score. Of equal scores, the lower location wins.
 """
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.intrinsics import get_columns, get_fields, get_pointer
-from fedanswer.member.index.kernels.layout import ABSENT, MAX_SCORE, RESCORING_BLOCK, Array, Struct
-from fedanswer.member.index.kernels.query import count_terms, load_query, load_terms
+from fedanswer.member.index.kernels.layout import ABSENT, RESCORING_BLOCK, Array, Struct
+from fedanswer.member.index.kernels.query import load_query
 
 _CONTRIBUTED = Outcome.CONTRIBUTED.value
 
@@ -17,35 +16,13 @@ _CONTRIBUTED = Outcome.CONTRIBUTED.value
 @subroutine
 def start_query(workspace: Struct, batch: Array, query_index: int) -> None:
     """Load a query, and remove all results."""
-    fields = get_fields(batch)
+    fields, collector = get_fields(batch), workspace.collector
     load_query(workspace.query, batch, query_index)
-    workspace.collector.query_index = query_index
-    count = fields.pages[query_index] * fields.top_k
-    has_cues = count_terms(batch, query_index) > workspace.query.term_count
-    _reset_results(workspace, 0, min(count, 1) if has_cues else count)
-
-
-@subroutine
-def start_cue_search(workspace: Struct, batch: Array) -> bool:
-    """Load the query's cues and keep only its best result. Return False if none is left to load."""
-    collector, fields = workspace.collector, get_fields(batch)
-    term_count = count_terms(batch, collector.query_index)
-    if term_count == workspace.query.term_count or not collector.capacity:
-        return False
-    load_terms(workspace.query, batch, collector.query_index, term_count)
-    collector.results[0].score = MAX_SCORE
-    kept_count = int(collector.results[0].passage != ABSENT)
-    _reset_results(workspace, kept_count, fields.pages[collector.query_index] * fields.top_k)
-    return True
-
-
-@subroutine
-def _reset_results(workspace: Struct, kept_count: int, count: int) -> None:
-    collector = workspace.collector
-    collector.capacity = count
+    collector.query_index = query_index
+    collector.capacity = fields.pages[query_index] * fields.top_k
     if workspace.query.is_rescored:
-        collector.capacity += -count % RESCORING_BLOCK
-    for rank in range(kept_count, collector.capacity):
+        collector.capacity += -collector.capacity % RESCORING_BLOCK
+    for rank in range(collector.capacity):
         result = collector.results[rank]
         result.score, result.passage, result.document = 0, ABSENT, ABSENT
 

@@ -166,8 +166,8 @@ WORKSPACE_DTYPE = define_struct(
         rare_terms=("i4", MAX_PATTERN_TERMS),  # The same, from the rarest on. See `promotion`.
         frequencies=("i4", MAX_PATTERN_TERMS),  # In the passage that `score_passage` read.
         powers=("f8", MAX_PATTERN_TERMS),  # Of the IDFs.
-        tag="i8",  # Of the cues' typology, or 0.
-        tag_sums=("i4", TAG_COLUMN_COUNT),
+        tags="i8",  # A byte for each typology of the cues.
+        cue_counts=("i4", TAG_COLUMN_COUNT),  # Of each typology.
     ),
     passage=define_struct(
         text_offset="i8",  # From the start of its document's record.

@@ -7,7 +7,7 @@ import math
 
 import numpy as np
 
-from fedanswer.common.protocol.cells import MAX_PHRASE_DISTANCE
+from fedanswer.common.protocol.cells import MAX_PHRASE_DISTANCE, RARITY_SCALE
 from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.dictionary import find_term_slot
 from fedanswer.member.index.kernels.forward import (
@@ -33,6 +33,9 @@ from fedanswer.member.vectors.table import DIMENSION_COUNT, SLOT_COUNT, UNLISTED
 WINDOW_RADIUS = 2  # Sentences on each side of the best one.
 EQUAL_SIMILARITY = 255
 MIN_COSINE = 0.25  # Of two words. Nearly all unrelated pairs are below it.
+# A weak passage has at most a third of the rarity of the pattern's words, and at most this rarity
+# in words and cues. A word that English lacks exceeds that alone (journal/typology-tags.md).
+WEAK_SHARE_DIVISOR, MAX_WEAK_RARITY, _NAME_RARITY = 3, 20 * RARITY_SCALE, 11 * RARITY_SCALE
 _CACHE_LINE_BYTES = 64
 _VECTOR_BIAS = 128  # Makes a pattern's vectors unsigned, as the CPU's byte product requires.
 _COMPLETE_SENTENCE = 1 << 16  # Above any sum of rarities.
@@ -109,11 +112,24 @@ def _sum_rarities(pattern: Struct, table: Struct, terms: int) -> int:
 
 
 @subroutine
+def _is_weak(pattern: Struct, table: Struct, terms: int) -> bool:
+    """Return whether the bitmap `terms` is too little of the pattern for the enclave to list it."""
+    words = (1 << pattern.word_count) - 1
+    word_rarity, rarity = _sum_rarities(pattern, table, terms & words), 0
+    if word_rarity * WEAK_SHARE_DIVISOR > _sum_rarities(pattern, table, words):
+        return False
+    while terms:
+        term_rarity = table.rarities[pattern.words[find_lowest_bit(terms)]]
+        rarity += term_rarity * (2 if term_rarity >= _NAME_RARITY else 1)
+        terms &= terms - 1
+    return bool(rarity <= MAX_WEAK_RARITY)
+
+
+@subroutine
 def _find_terms(batch: Array, workspace: Struct, table: Struct, row: int, first_cell: int) -> None:
-    """Write the decoded passage's term frequencies, best sentence and strongest denial."""
+    """Write the matched passage's term frequencies, best sentence and strongest denial."""
     fields, pattern, passage = get_fields(batch), workspace.pattern, workspace.passage
     best_rarity, best_denied_rarity, words = 0, 0, (1 << pattern.word_count) - 1
-    match_terms(passage, get_pointer(pattern.term_indexes, 0), pattern.term_count)
     count_hits(passage, get_pointer(fields.term_frequencies, first_cell), pattern.term_count, 255)
     token_terms = get_pointer(pattern.token_terms, 0)
     fields.best_sentences[row] = negated_terms = 0
@@ -234,7 +250,10 @@ def _describe_window(
 def fill_pattern_features(
     batch: Array, query_index: int, segments: Array, table: Struct, workspace: Struct
 ) -> None:
-    """Fill the pattern features and `best_sentences` of a query's selected passages."""
+    """Fill the pattern features and `best_sentences` of a query's selected passages.
+
+    A weak passage after the first keeps a length of 0 and no features, so it is never listed.
+    """
     fields, pattern = get_fields(batch), workspace.pattern
     start = fields.term_offsets[query_index]
     if not fields.terms[start]:
@@ -251,11 +270,16 @@ def fill_pattern_features(
             break
         segment = segments[fields.passages[row] >> 32]
         decode_passage(workspace.passage, segment, fields.passages[row] & INDEX_MASK)
-        complete_negations(workspace.passage, segment, fields.passages[row] & INDEX_MASK)
-        fields.lengths[row] = count_tokens(workspace.passage)
         if not slot or fields.passages[row] >> 32 != fields.passages[row - 1] >> 32:
             for column in range(pattern.term_count):
                 pattern.term_indexes[column] = find_term(segment, fields.terms[start + column])
+        term_indexes = get_pointer(pattern.term_indexes, 0)
+        terms = match_terms(workspace.passage, term_indexes, pattern.term_count)
+        is_optional = slot > 0 and not (fields.kinds[row] or fields.tag_scores[row])
+        if is_optional and _is_weak(pattern, table, terms):
+            continue
+        complete_negations(workspace.passage, segment, fields.passages[row] & INDEX_MASK)
+        fields.lengths[row] = count_tokens(workspace.passage)
         _find_terms(batch, workspace, table, row, first_cell)
         if not fields.kinds[row]:  # A subject's record is only ranked by the pattern.
             if not has_vectors:

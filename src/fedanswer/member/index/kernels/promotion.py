@@ -15,7 +15,7 @@ from fedanswer.member.index.kernels.candidates import (
     find_posting,
 )
 from fedanswer.member.index.kernels.compiler import subroutine
-from fedanswer.member.index.kernels.forward import count_term, count_tokens, decode_passage
+from fedanswer.member.index.kernels.forward import decode_passage
 from fedanswer.member.index.kernels.intrinsics import (
     count_bits,
     find_in_range,
@@ -34,13 +34,7 @@ from fedanswer.member.index.kernels.layout import (
     Array,
     Struct,
 )
-from fedanswer.member.index.kernels.query import (
-    bind_query,
-    count_terms,
-    count_words,
-    find_term,
-    load_query,
-)
+from fedanswer.member.index.kernels.query import bind_query
 from fedanswer.member.index.kernels.scanning import search_segment, start_scan
 from fedanswer.member.index.kernels.scoring import prefetch_results, score_passage
 from fedanswer.member.index.kernels.sentences import (
@@ -51,12 +45,16 @@ from fedanswer.member.index.kernels.sentences import (
     weigh_best_sentence,
     weigh_terms,
 )
+from fedanswer.member.index.kernels.tag_lists import (
+    MIN_LISTED_SCORE,
+    MIN_PROBABLE_SCORE,
+    get_tag_score,
+)
 
 # Past this many passages with all terms, the best is promoted even if no sentence has them all.
 MAX_COMPLETE_PASSAGES = 256
 _SENTENCE_BONUS = 1 << 32
 _INTERSECTED_TERMS, _INTERSECTED_WORDS = 3, 1024
-_MIN_TYPOLOGY_CUES = 2  # One occurs by chance.
 _WORK_LIMIT = PageState.WORK_LIMIT.value
 
 
@@ -298,33 +296,23 @@ def _find_better_sentence(
 
 
 @subroutine
-def _count_cues(batch: Array, workspace: Struct, segment: Struct) -> int:
-    """Return how many of the plan's cues the decoded passage has."""
-    plans, index, passage = get_fields(batch), workspace.collector.query_index, workspace.passage
-    cue_count = 0
-    for column in range(workspace.query.term_count, count_terms(batch, index)):
-        term = find_term(segment, plans.terms[plans.term_offsets[index] + column])
-        cue_count += count_term(passage, term, 0, count_tokens(passage)) > 0
-    return cue_count
-
-
-@subroutine
-def _choose_rank_among_cues(
-    batch: Array, workspace: Struct, segments: Array, passage: int, rank: int
-) -> int:
+def _choose_rank_among_tags(workspace: Struct, segments: Array, passage: int, rank: int) -> int:
     """Return the rank that the best sentence's `passage` displaces, or ABSENT.
 
-    That is 0 if the sentence outweighs that whole result, unless cues show that result to be of
-    the typology. Otherwise it is `rank` if the sentence lacks only one term.
+    That is `rank`, unless its passage is tagged, and so may be the only holder. Then it is 0 if the
+    sentence outweighs that whole result, and that has no probable tag. Otherwise it is `rank` if
+    the sentence lacks only one term.
     """
+    query, results = workspace.query, workspace.collector.results
+    if get_tag_score(segments, results[rank].passage, query.tags) < MIN_LISTED_SCORE:
+        return rank
     _load_passage(workspace, segments, passage)
     weight, count = weigh_best_sentence(workspace)
-    first = workspace.collector.results[0].passage
-    terms = _load_passage(workspace, segments, first)
-    has_cues = _count_cues(batch, workspace, segments[first >> 32]) >= _MIN_TYPOLOGY_CUES
-    if not has_cues and weight >= weigh_terms(workspace.query, terms):
+    terms = _load_passage(workspace, segments, results[0].passage)
+    is_probable = get_tag_score(segments, results[0].passage, query.tags) >= MIN_PROBABLE_SCORE
+    if weight >= weigh_terms(query, terms) and not is_probable:
         return 0
-    return rank if count == workspace.query.term_count - 1 else ABSENT
+    return rank if count == query.term_count - 1 else ABSENT
 
 
 @subroutine
@@ -342,9 +330,7 @@ def _promote_partial_passages(
     passage = _find_better_sentence(batch, workspace, segments, saturations, weight)
     if passage != ABSENT:
         rank = top_k - 1 - (is_last_best and top_k > 2)
-        # With cues, the later results are ranked by those, and are often the only holders.
-        if count_terms(batch, collector.query_index) > workspace.query.term_count:
-            rank = _choose_rank_among_cues(batch, workspace, segments, passage, rank)
+        rank = _choose_rank_among_tags(workspace, segments, passage, rank)
         if rank != ABSENT:
             _add_to_page(collector, segments, passage, top_k, rank)
         _, _, is_last_best, has_partial = _weigh_page(workspace, segments, top_k)
@@ -362,8 +348,6 @@ def promote_complete_passages(
     if not collector.capacity or collector.results[0].passage == ABSENT:
         return
     prefetch_results(workspace, segments, top_k)
-    if query.term_count > count_words(batch, collector.query_index):
-        load_query(query, batch, collector.query_index)
     # Only a rescored ranking can have passed over a higher score than its own.
     max_score, has_complete = MAX_SCORE * query.is_rescored, False
     for rank in range(get_fields(batch).pages[collector.query_index] * top_k):

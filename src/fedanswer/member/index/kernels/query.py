@@ -21,7 +21,6 @@ from fedanswer.member.index.kernels.layout import (
     Struct,
 )
 from fedanswer.member.index.kernels.words import hash_words
-from fedanswer.member.index.reply_columns import OWN_TERM_WEIGHT
 
 MIN_WEIGHT = 16
 IDF_EXPONENT_STEPS = (4, 24)  # The exponent rises by one above each of these numbers of terms.
@@ -80,20 +79,21 @@ def _look_up_terms(batch: Array, segment: Struct, depth: int) -> None:
         for column in range(fields.term_offsets[query_index], fields.term_offsets[query_index + 1]):
             if fields.terms[column] == 0:
                 continue
+            is_scanned = fields.pages[query_index] > 0 and column < fields.cue_starts[query_index]
             slot = get_first_slot(fields.terms[column], segment.term_slot_count)
             if depth == 0:
                 prefetch_line(get_pointer(columns.term_slots, slot))
             elif depth == 1:
                 prefetch_line(get_pointer(columns.term_hashes, columns.term_slots[slot]))
                 prefetch_line(get_pointer(columns.passage_frequencies, columns.term_slots[slot]))
-                if fields.pages[query_index]:
+                if is_scanned:
                     prefetch_line(get_pointer(columns.posting_offsets, columns.term_slots[slot]))
             else:
                 term = find_term(segment, fields.terms[column])
                 if term == ABSENT:
                     continue
                 fields.passage_frequencies[column] += columns.passage_frequencies[term]
-                if not fields.pages[query_index]:
+                if not is_scanned:
                     continue
                 start, stop = columns.posting_offsets[term], columns.posting_offsets[term + 1]
                 for offset in range(0, min(stop - start + 15, _PREFETCHED_POSTINGS), 16):
@@ -121,20 +121,12 @@ def find_term(segment: Struct, term: int) -> int:
 @subroutine
 def _compute_weight(batch: Array, query_index: int, column: int, term_count: int) -> float:
     """Return a power of the IDF, with which a narrative's routine words cannot fill the top k."""
-    plans, word_count = get_fields(batch), count_words(batch, query_index)
+    plans = get_fields(batch)
     frequency = plans.passage_frequencies[plans.term_offsets[query_index] + column]
     weight = idf = math.log((plans.passage_count[0] + 1) / (frequency + 0.5))
-    if term_count > word_count:
-        return idf * idf * (OWN_TERM_WEIGHT if column < word_count else 1.0)
     for step in IDF_EXPONENT_STEPS:
         weight *= idf if term_count > step else 1.0
     return weight
-
-
-@subroutine
-def load_query(query: Struct, batch: Array, query_index: int) -> None:
-    """Copy a plan into `query`, without its cues."""
-    load_terms(query, batch, query_index, count_words(batch, query_index))
 
 
 @subroutine
@@ -155,16 +147,15 @@ def count_terms(batch: Array, query_index: int) -> int:
 
 
 @subroutine
-def load_terms(query: Struct, batch: Array, query_index: int, term_count: int) -> None:
-    """Load a plan's first `term_count` terms. Their weights sum to at most MAX_SCORE."""
-    plans = get_fields(batch)
+def load_query(query: Struct, batch: Array, query_index: int) -> None:
+    """Copy a plan into `query`, without its cues. The weights sum to at most MAX_SCORE."""
+    plans, term_count = get_fields(batch), count_words(batch, query_index)
     start = plans.term_offsets[query_index]
     query.term_count, query.is_rescored = term_count, False
     query.first_day = plans.day_ranges[2 * query_index]
     query.last_day = plans.day_ranges[2 * query_index + 1]
     query.imported_since = plans.imported_since[query_index]
     query.is_dated = query.first_day != MIN_DAY
-    has_cues = term_count > count_words(batch, query_index)  # Then every term ranks.
     for column in range(term_count):
         query.terms[column] = plans.terms[start + column]
     if not plans.pages[query_index]:  # Such terms order a subject's records only by their number.
@@ -177,7 +168,7 @@ def load_terms(query: Struct, batch: Array, query_index: int, term_count: int) -
     for column in range(term_count):
         query.weights[column] = max(MIN_WEIGHT, int(query.powers[column] * scale))
         rarer_count = 0
-        for other in range(0 if has_cues or term_count <= MAX_RANKING_TERMS else term_count):
+        for other in range(0 if term_count <= MAX_RANKING_TERMS else term_count):
             rarer_count += 0 < frequencies[other] < frequencies[column] + (other < column)
         query.ranking_weights[column] = query.weights[column] * (rarer_count < MAX_RANKING_TERMS)
         query.is_rescored |= rarer_count >= MAX_RANKING_TERMS

@@ -87,8 +87,9 @@ def fill_passages(batch: Array, query_index: int, segments: Array, workspace: St
         reference = get_pointer(fields.references, row * REFERENCE_BYTES)
         copy_bytes(reference, get_pointer(columns.references, 3 * document), REFERENCE_BYTES)
         fields.months[row] = _get_month(columns.passage_days[index])
+        is_weak = not (fields.kinds[row] or fields.lengths[row])  # See `fill_pattern_features`.
         fields.kinds[row] = max(fields.kinds[row], _EXCERPT) if fields.is_quoting else _MATCH_ONLY
-        if fields.kinds[row] == _EXCERPT and excerpt_count:
+        if fields.kinds[row] == _EXCERPT and excerpt_count and not is_weak:
             # Subjects' records share the text equally. A pattern's leaves room for the later ones.
             share = (capacity - text_size) // (
                 excerpt_count if is_compact else max(subject_count, 1)

@@ -3,7 +3,7 @@
 import time
 
 from fedanswer.member.index.kernels.candidates import compute_impact
-from fedanswer.member.index.kernels.collector import raise_result, start_cue_search
+from fedanswer.member.index.kernels.collector import raise_result
 from fedanswer.member.index.kernels.compiler import subroutine
 from fedanswer.member.index.kernels.forward import count_hits, decode_passage, prefetch_passage
 from fedanswer.member.index.kernels.intrinsics import (
@@ -82,16 +82,14 @@ def rescore_results(workspace: Struct, segments: Array, saturations: Array) -> N
 @subroutine
 def rank_passages(batch: Array, segments: Array, saturations: Array, workspace: Struct) -> bool:
     """Rank the passages of the started query, or return False at the deadline."""
-    is_searching = workspace.collector.capacity > 0
-    while is_searching:
-        start_scan(workspace)
-        for segment in segments:
-            if is_expired(batch):
-                return False
-            if segment.last_arrival_time >= workspace.query.imported_since:
-                search_segment(workspace, segment, saturations)
-        rescore_results(workspace, segments, saturations)
-        is_searching = start_cue_search(workspace, batch) and add_tagged_results(
-            workspace, segments
-        )
+    if not workspace.collector.capacity:
+        return True
+    start_scan(workspace)
+    for segment in segments:
+        if is_expired(batch):
+            return False
+        if segment.last_arrival_time >= workspace.query.imported_since:
+            search_segment(workspace, segment, saturations)
+    rescore_results(workspace, segments, saturations)
+    add_tagged_results(workspace, segments)
     return True

@@ -15,7 +15,7 @@ from fedanswer.member.index.kernels.subjects.search import search_subjects
 from fedanswer.member.index.kernels.tag_lists import (
     fill_tag_scores,
     lead_with_tagged_result,
-    load_tag,
+    load_tags,
 )
 
 # Stages. Several threads can share SEARCH. Those that also pass FROM_COSTLIEST shorten the batch,
@@ -61,7 +61,7 @@ def search_batch(
         if query_index == ABSENT:
             break
         start_query(workspace, batch, query_index)
-        load_tag(workspace.query, batch, query_index, tag_tables[0])
+        load_tags(workspace.query, batch, query_index, tag_tables[0])
         if not rank_passages(batch, segments, saturations, workspace):
             break
         promote_complete_passages(batch, segments, saturations, workspace)
@@ -70,7 +70,7 @@ def search_batch(
         has_subjects = get_fields(batch).subject_counts[query_index] > 0
         if has_subjects and not search_subjects(batch, query_index, segments, workspace):
             return CORRUPT_SEGMENT
-        fill_tag_scores(batch, query_index, segments, workspace.query.tag)
+        fill_tag_scores(batch, query_index, segments, workspace.query.tags)
         prefetch_passages(batch, query_index, segments, 0)
         if not _describe_passages(batch, previous_index, segments, tables[0], workspace):
             return CORRUPT_SEGMENT

@@ -1,7 +1,7 @@
 """Tags each passage with its two most probable typologies. It reads only indexed terms (P7).
 
-A passage is scored in overlapping windows of whole sentences, and a tag gets its best window's
-score. An entry of `passage_tags` is `tag << 8 | score`, or 0.
+A passage is scored in overlapping windows of whole sentences, and in a long window each sentence
+also alone. A tag gets its best score. An entry of `passage_tags` is `tag << 8 | score`, or 0.
 """
 
 import math
@@ -28,8 +28,11 @@ from fedanswer.member.vectors.tags import (
 WINDOW_STEP_TOKENS = 40  # A window has two steps, each of at least this many tokens.
 # A record often fits two typologies, such as mail theft and check washing. So the better one lowers
 # the other's log odds only by its lead beyond this margin.
-SECOND_TAG_MARGIN = 3.0
-MIN_CLEARED_TOPIC, MAX_CLEARED_INCIDENT = -3.0, -0.5  # Log odds.
+SECOND_TAG_MARGIN = 1.0
+# In a window of more tokens, other sentences can hide the topic of one. Many sentences have many
+# chances, so each one's log odds are lowered.
+MAX_WHOLE_TOKENS, MIN_SENTENCE_TOKENS, SENTENCE_PENALTY = 80, 8, 1.0
+MIN_CLEARED_TOPIC, MAX_CLEARED_INCIDENT = -3.5, -0.5  # Log odds.
 MIN_CLEARED_TERM_COUNT = 16  # The notes of the fit have more. In a shorter text, negations decide.
 MAX_TAG_SCORE = 255
 
@@ -38,7 +41,7 @@ class Tagging(NamedTuple):
     """The working memory of `tag_passages`. All arrays are int32."""
 
     rows: Array  # The tag table's row of each term of the vocabulary, or ABSENT.
-    last_windows: Array  # For each row: 1 + the first sentence of the last window that held it.
+    last_windows: Array  # For each row: the number of the last window that held it.
     sums: Array  # For each column.
 
 
@@ -89,12 +92,15 @@ def _offer_tag(entries: Array, tag: int, topic: float, incident: float) -> None:
 
 
 @subroutine
-def _tag_window(
-    entries: Array, table: Struct, passages: Passages, sentences: tuple[int, int], state: Tagging
-) -> None:
-    """Offer the best tags of a range of `sentences`, in which a repeated term counts once."""
+def _sum_weights(
+    table: Struct, passages: Passages, sentences: tuple[int, int], window: int, state: Tagging
+) -> tuple[int, int]:
+    """Fill `state.sums` for a range of `sentences`, whose number `window` no other range has.
+
+    Return the number of its distinct terms, and the sum of their weights for an incident.
+    """
     sums, term_count, incident_sum = get_pointer(state.sums, 0), 0, 0
-    last_windows, window = get_pointer(state.last_windows, 0), sentences[0] + 1
+    last_windows = get_pointer(state.last_windows, 0)
     state.sums[:] = 0
     for sentence in range(sentences[0], sentences[1]):
         first = passages.token_offsets[sentence]
@@ -107,17 +113,48 @@ def _tag_window(
                 incident_sum += table.weights[
                     row, NEGATED_COLUMN if is_negated else AFFIRMED_COLUMN
                 ]
-    scale, tag = compute_scale(term_count), find_best_tag(sums)
-    topic = table.topic_bias + scale * sums[tag]
-    incident = table.incident_bias + scale * incident_sum
-    if term_count < MIN_CLEARED_TERM_COUNT:
-        incident = max(incident, MAX_CLEARED_INCIDENT)
+    return term_count, incident_sum
+
+
+@subroutine
+def _offer_topics(entries: Array, sums: Array, scale: float, bias: float, incident: float) -> None:
+    """Offer the two tags with the greatest of the pointer `sums`."""
+    tag = find_best_tag(sums)
+    topic = bias + scale * sums[tag]
     if topic > MIN_TAG_LOG_ODDS:
         _offer_tag(entries, tag, topic, incident)
         sums[tag] = -(1 << 23)
         tag = find_best_tag(sums)
-        second_topic = table.topic_bias + scale * sums[tag]
+        second_topic = bias + scale * sums[tag]
         _offer_tag(entries, tag, second_topic - max(topic - SECOND_TAG_MARGIN, 0), incident)
+
+
+@subroutine
+def _tag_window(
+    entries: Array, table: Struct, passages: Passages, bounds: tuple[int, int, int], state: Tagging
+) -> None:
+    """Offer the tags of a window. `bounds` are its first sentence, the first that no earlier window
+    has, and its stop. The whole window says whether a sentence's topic is an incident.
+    """
+    (start, new_start, stop), offsets, sums = (
+        bounds,
+        passages.token_offsets,
+        get_pointer(state.sums, 0),
+    )
+    term_count, incident_sum = _sum_weights(table, passages, (start, stop), start + 1, state)
+    incident = table.incident_bias + compute_scale(term_count) * incident_sum
+    if term_count < MIN_CLEARED_TERM_COUNT:
+        incident = max(incident, MAX_CLEARED_INCIDENT)
+    _offer_topics(entries, sums, compute_scale(term_count), table.topic_bias, incident)
+    if offsets[stop] - offsets[start] <= MAX_WHOLE_TOKENS or incident < MAX_CLEARED_INCIDENT:
+        return
+    for sentence in range(new_start, stop):
+        if offsets[sentence + 1] - offsets[sentence] >= MIN_SENTENCE_TOKENS:
+            term_count, _ = _sum_weights(
+                table, passages, (sentence, sentence + 1), ~sentence, state
+            )
+            bias = table.topic_bias - SENTENCE_PENALTY
+            _offer_topics(entries, sums, compute_scale(term_count), bias, incident)
 
 
 @subroutine
@@ -141,7 +178,7 @@ def tag_passages(
         start, stop = passages.sentence_offsets[source], passages.sentence_offsets[source + 1]
         middle, end = _find_step_end(passages, start, stop), start
         while end < stop:
-            end = _find_step_end(passages, middle, stop)
+            new_start, end = end, _find_step_end(passages, middle, stop)
             entries = get_pointer(tags, index * TAGS_PER_PASSAGE)
-            _tag_window(entries, table, passages, (start, end), state)
+            _tag_window(entries, table, passages, (start, new_start, end), state)
             start, middle = middle, end
