@@ -117,6 +117,9 @@ async def test_leaf_reports_at_once_when_only_unawaited_silos_are_left(harness):
     harness.send_replies(first := harness.send_batch(), *SILOS[1:])
     await first.is_answerable.wait()
     harness.send_replies(second := harness.send_batch(), *SILOS[1:], is_flushed=False)
+    assert second.collector.pending_count == SILO_COUNT  # No silo's frame pays for the reports.
+    await asyncio.sleep(0)
+    harness.deliver_messages()
     assert second.collector.pending_count == 1
 
 

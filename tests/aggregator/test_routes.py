@@ -60,6 +60,14 @@ async def test_all_roots_avoid_the_same_few_leaves_that_half_of_them_find_slow(
     assert not any(list_avoided_keys())
 
 
+async def test_leaf_ignores_the_vote_of_its_own_root():
+    harness = Harness(measurements=["code"] * 3)
+    next(iter(harness.root.router.leaves.values())).slow_until_s = time.monotonic() + AVOIDANCE_S
+    harness.send_batch()
+    harness.run_ticks(3)
+    assert not harness.root.router.avoided
+
+
 @pytest.mark.parametrize(("peak_s", "is_silent"), [(0.01, True), (0.3, False)])
 async def test_leaf_timeout_follows_the_recent_peak_of_most_round_trips(peak_s, is_silent):
     router = Harness(measurements=["code"] * 3).root.router

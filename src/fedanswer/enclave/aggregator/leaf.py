@@ -1,5 +1,6 @@
 """The leaf: sends its silos one batch for all roots, and splits the replies (journal/leaves.md)."""
 
+import asyncio
 import math
 import time
 from collections import defaultdict
@@ -215,7 +216,10 @@ class Leaf:
         is_last = (silo in batch.awaited and len(batch.awaited) == 1) or not batch.pending
         batch.awaited.discard(silo)
         if is_last and (not batch.is_reported or any(map(self._is_urgent, batch.requests))):
-            self._send_reports([batch])
+            # Sending here would charge the work to the budget of a silo that is often the last.
+            batch.timer_at_s = now_s = time.monotonic()
+            batch.expedite_report(now_s)
+            asyncio.get_running_loop().call_soon(self._handle_report_timer, batch.id, now_s)
         elif batch.report_at_s < batch.timer_at_s:
             self._schedule_report(batch)
 

@@ -133,6 +133,10 @@ class MergedBatch:
             self._max_report_at_s = min(self._max_report_at_s, now_s + MAX_DELAY_S)
             self.report_at_s = min(self._max_report_at_s, now_s + REPORT_DELAY_S)
 
+    def expedite_report(self, now_s: float) -> None:
+        """No later event postpones it."""
+        self.report_at_s = self._max_report_at_s = now_s
+
     def pop_reports(
         self, is_urgent: Callable[[Request], bool], own_code: str, now_s: float
     ) -> Iterator[tuple[PeerLink, LeafReport]]:
