@@ -5,6 +5,7 @@ import json
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from threading import Event
 
 import pytest
@@ -15,16 +16,18 @@ from fedanswer.cluster.settings import Node
 from fedanswer.common.protocol.host_client import fetch_enclave_status
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.member.client.directory import CoordinatorApi
+from tests.cluster.separate_jobs import MIXED_LAYOUT, open_separated_factory
 from tests.governance.commands import apply_proposal, invoke_command
 from tests.support import expect_error, wait_until
 
 DOCUMENTS = [{"id": "1", "text": "Account 7731-0045-9921 got a wire."}]
+CORPUS = {"alder": DOCUMENTS, "birch": DOCUMENTS}
+SETTINGS = {"word_vectors": False, "daily_limit": 10**6}
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    corpus = {"alder": DOCUMENTS, "birch": DOCUMENTS}
-    return start_cluster(corpus, spare_replica_count=2, word_vectors=False, daily_limit=10**6)
+    return start_cluster(CORPUS, spare_replica_count=2, **SETTINGS)
 
 
 @pytest.fixture
@@ -87,7 +90,9 @@ def test_spare_ends_the_outage_of_a_restart_beside_a_lost_replica_without_a_vote
         assert new_client.fetch(saved.id, investigator="alice") == saved
 
 
-def test_replacement_and_the_return_of_the_lost_machine_refuse_no_question(cluster, client):
+@contextmanager
+def ask_in_background(client):
+    """Every question during the block must get both members' matches."""
     is_finished = Event()
 
     def ask_repeatedly():
@@ -99,17 +104,40 @@ def test_replacement_and_the_return_of_the_lost_machine_refuse_no_question(clust
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(ask_repeatedly)
         try:
-            cluster.kill_node("replica-0")
-            replace_replica(cluster, 0, "replica-4")
-            Supervisor(cluster.layout).start_node(Node("replica-0", "replica"))
-            wait_until(lambda: "store_replaced" in list_events(cluster, "replica-0"))
-            check_rollout(cluster)
+            yield
         finally:
             is_finished.set()
     assert all(len(answer.matches) == 2 for answer in future.result())
+
+
+def test_replacement_and_the_return_of_the_lost_machine_refuse_no_question(cluster, client):
+    with ask_in_background(client):
+        cluster.kill_node("replica-0")
+        replace_replica(cluster, 0, "replica-4")
+        Supervisor(cluster.layout).start_node(Node("replica-0", "replica"))
+        wait_until(lambda: "store_replaced" in list_events(cluster, "replica-0"))
+        check_rollout(cluster)
     stores = CoordinatorApi(cluster.topology.coordinator_urls).fetch_directory().stores
     expected_addresses = [cluster.topology.store_addresses[index] for index in (1, 2, 4)]
     assert [store.address for store in stores] == expected_addresses
+
+
+def test_replacement_beside_separate_roots_and_leaves_refuses_no_question(tmp_path_factory):
+    with open_separated_factory(tmp_path_factory) as start_cluster:
+        cluster = start_cluster(CORPUS, spare_replica_count=1, **SETTINGS, **MIXED_LAYOUT)
+        client = Client.from_profile(cluster.get_profile_path("alder"))
+        with client, ask_in_background(client):
+            cluster.kill_node("replica-0")
+            with expect_error("invalid_argument"):
+                replace_replica(cluster, 0, "replica-4")  # It has no store.
+            replace_replica(cluster, 0, "replica-3")
+            check_rollout(cluster)
+            for name in ("replica-4", "replica-1"):
+                cluster.kill_node(name)
+                cluster.start_node(name)
+                check_rollout(cluster)
+        statuses = map(fetch_enclave_status, cluster.topology.aggregator_addresses[3])
+        assert [asyncio.run(each).metrics["is_root"] for each in statuses] == [0, 1]
 
 
 def test_replica_that_resumes_without_a_restart_leaves_its_slot_to_the_spare(cluster, client):

@@ -11,12 +11,15 @@ import pytest
 
 from fedanswer import Client, SiloAdmin
 from fedanswer.common.network.session import LINK_VERSIONS
+from tests.cluster.separate_jobs import MIXED_LAYOUT, open_separated_factory, separate_jobs
 from tests.compatibility.next_release import write_next_release
 from tests.governance.commands import apply_proposal, invoke_command
 from tests.support import COMMAND, expect_error, wait_until
 
 SILOS = {"alder", "birch", "cedar", "dogwood"}
 QUESTION = "account 7731-0045-9921"
+CORPUS = dict.fromkeys(sorted(SILOS), ({"id": "1", "text": f"We paid {QUESTION}."},))
+SETTINGS = {"quorum": 2, "word_vectors": False, "daily_limit": 10**6}
 
 
 def run_next_release(environment, *arguments):
@@ -32,10 +35,21 @@ def list_contributors(client):
 
 @pytest.mark.parametrize("seed", range(2))
 def test_upgrade_in_any_order_refuses_no_question_and_misses_no_silo(start_cluster, tmp_path, seed):
-    corpus = dict.fromkeys(sorted(SILOS), ({"id": "1", "text": f"We paid {QUESTION}."},))
-    cluster = start_cluster(corpus, quorum=2, word_vectors=False, daily_limit=10**6)
-    chain_file, proposal_file = cluster.layout.policy_file, tmp_path / "proposal"
     environment = write_next_release(tmp_path / "release")
+    check_upgrade(start_cluster(CORPUS, **SETTINGS), environment, tmp_path, seed)
+
+
+def test_upgrade_of_separate_roots_and_leaves_and_a_replica_without_a_store(
+    tmp_path_factory, tmp_path
+):
+    environment = write_next_release(tmp_path / "release")
+    separate_jobs(tmp_path / "release/fedanswer")
+    with open_separated_factory(tmp_path_factory) as start_cluster:
+        check_upgrade(start_cluster(CORPUS, **SETTINGS, **MIXED_LAYOUT), environment, tmp_path, 2)
+
+
+def check_upgrade(cluster, environment, tmp_path, seed):
+    chain_file, proposal_file = cluster.layout.policy_file, tmp_path / "proposal"
     image_file = tmp_path / "next.zip"
     measurement = run_next_release(environment, "image", "build", image_file).strip()
     invoke_command(
