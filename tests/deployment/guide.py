@@ -10,6 +10,9 @@ from tests.deployment.machines import REPOSITORY, Network, create_environment
 GUIDE = (REPOSITORY / "docs/operator-guide.md").read_text()
 VARIABLES = dict(re.findall(r"^\| `([A-Z_]+)` \|.*\| `([^`]+)` \|$", GUIDE, re.MULTILINE))
 VARIABLES["WORD_VECTOR_DIGEST"] = "none"  # The machines cannot reach the model hub.
+# A fifth machine has no store, as the section "Add aggregators" describes.
+VARIABLES["AGGREGATORS"] += " --aggregator 10.0.0.14:7001"
+GUIDE = GUIDE.replace("public/root-3.pem", "public/root-3.pem --platform-root public/root-4.pem")
 # A step is a block that starts with "# On MACHINES", or a sentence "Then [...](#SECTION)".
 STEP = re.compile(r"```sh\n# On ([^\n]+)\n(.*?)```|Then \[[^\]]+\]\(#([\w-]+)\)", re.DOTALL)
 STEPS_BY_SECTION = {
@@ -29,7 +32,7 @@ class Deployment(Network):
         self.operator = self.add_machine("operator", {"outside": "10.0.0.2"})
         self.replicas = [
             self.add_machine(f"replica-{slot}", {"outside": f"10.0.0.1{slot}"}, SLOT=str(slot))
-            for slot in range(4)
+            for slot in (0, 1, 2, 4, 3)
         ]
         proxy = self.add_machine("proxy", {"outside": "10.0.0.23", "inside": "10.0.1.1"})
         arguments = ["10.0.1.1", "3128", "silo:p@ss"]

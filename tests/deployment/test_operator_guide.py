@@ -95,7 +95,7 @@ def upgrade_enclave_code(deployment):
     deployment.operator.environment["PYTHONPATH"] = str(release)
     assert NEW_METRIC not in deployment.operator.run_command(PRINT_METRICS)
     deployment.run_section("upgrade-the-enclave-code")
-    assert deployment.operator.run_command(PRINT_METRICS).count(NEW_METRIC) == 3
+    assert deployment.operator.run_command(PRINT_METRICS).count(NEW_METRIC) == 4
     deployment.run_section("revoke-the-old-code")
     [new_measurement] = read_chain(deployment).current.measurements
     answer = wait_for_answers(deployment, FOUNDERS | {"fourth-bank"})
