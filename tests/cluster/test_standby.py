@@ -1,8 +1,11 @@
 """Failures of a silo and its standby, each with its own trust directory, under load."""
 
 import math
+import os
 import shutil
+from collections import Counter
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -18,6 +21,7 @@ from tests.cluster.pairs import (
     Load,
     Network,
     SeparatePair,
+    create_document,
     format_account,
 )
 from tests.governance.commands import invoke_command
@@ -73,6 +77,14 @@ def test_standby_takes_over_and_the_primary_returns_passive(pair, active, fault)
     assert pair.wait_for_sync() == 1 - active
 
 
+def test_process_that_becomes_passive_keeps_no_segment_of_its_boot_open(pair):
+    pair.start_fault(active := pair.wait_for_sync(), "switch_over")
+    assert pair.wait_for_sync() == 1 - active
+    [pid] = pair.cluster.get_node(NODES[active].name).pids
+    paths = map(os.path.realpath, Path(f"/proc/{pid}/fd").iterdir())
+    assert max(Counter(path for path in paths if ".segment" in path).values()) == 1
+
+
 def test_partition_leaves_the_primary_serving_and_its_stale_standby_passive(
     network, pair, load, active
 ):
@@ -124,6 +136,16 @@ def send_request(cluster):
 def list_threads(pair):
     desk = Desk.from_profile(pair.cluster.layout.get_desk_profile_file(MEMBER), "dana")
     return [thread.id for thread in pair.run_command(lambda _: [*desk.list_threads()])]
+
+
+def test_segment_that_is_overwritten_on_a_running_standby_is_sent_again(pair):
+    standby = 1 - pair.wait_for_sync()
+    SiloAdmin(pair.configs[1 - standby]).compact_documents()
+    pair.run_command(lambda silo: silo.import_documents([create_document(0)]))
+    path = max(pair.configs[standby].collection_directory.glob("segments/*"), key=os.path.getsize)
+    content = path.read_bytes()
+    path.write_bytes(bytes(len(content)))
+    wait_until(lambda: path.read_bytes() == content)
 
 
 def test_controls_and_threads_survive_the_primarys_machine(pair):

@@ -12,6 +12,7 @@ from fedanswer.common.config import read_config
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.member.index.segment import Segment
 from fedanswer.member.silo.config import Disclosures, SiloConfig
 from fedanswer.member.silo.ledger.account_log import AccountLog
 from fedanswer.member.silo.ledger.entries import AccountRecord, Reservation
@@ -19,6 +20,7 @@ from fedanswer.member.silo.ledger.files import create_codec
 from fedanswer.member.silo.membership import create_member_files
 from fedanswer.member.silo.standby import messages
 from fedanswer.member.silo.standby.channel import Channel
+from fedanswer.member.silo.standby.loaded_segments import LoadedSegments
 from fedanswer.member.silo.standby.log_files import list_log_sizes
 from fedanswer.member.silo.standby.replica import Replica
 from tests.index.support import open_collection
@@ -52,6 +54,31 @@ def test_next_session_keeps_only_a_complete_segment(config, chunk, is_complete):
     assert (chunk.path in replica.list_inventory().files) == is_complete
     replica.apply_transfer(messages.Commit())
     assert (config.data_directory / chunk.path).exists() == is_complete
+
+
+@pytest.mark.parametrize("change", [None, "modified", "replaced"])
+def test_takeover_gets_a_received_segment_only_while_its_file_is_unchanged(config, chunk, change):
+    replica = Replica(config, segments := LoadedSegments(config))
+    replica.apply_transfer(chunk)
+    replica.apply_transfer(messages.Commit())
+    path = config.data_directory / chunk.path
+    if change == "replaced":
+        path.unlink()
+    if change:
+        path.write_bytes(chunk.content + b"\0")
+    if change == "modified":
+        with expect_error("corrupt_segment"):
+            replica.check_files()
+    paths = {name: segment.path for name, segment in segments.pop_segments().items()}
+    assert paths == ({} if change else {path.stem: path})
+
+
+def test_collection_uses_the_loaded_segments(tmp_path, chunk):
+    segment = Segment(tmp_path / chunk.path)
+    loaded_segments = {segment.name: segment, "merged": segment}
+    with open_collection(tmp_path / "documents", loaded_segments=loaded_segments) as collection:
+        assert [view.segment for view in collection.store.snapshot.views] == [segment]
+    assert not loaded_segments
 
 
 def test_damaged_segment_is_refused(config, chunk):

@@ -93,9 +93,13 @@ def _run_in_pair(config: SiloConfig) -> None:
         Pair(config, partial(can_reach_stores, config)),
         TrustDirectory(config.trust_directory),
     )
-    while True:
+
+    def install_signal_handlers() -> None:
         for number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(number, lambda *_: setattr(pair, "is_stopping", True))
+
+    install_signal_handlers()
+    while True:
         is_due, ticket = pair.wait_for_takeover()
         if not is_due:
             return
@@ -103,9 +107,11 @@ def _run_in_pair(config: SiloConfig) -> None:
             _run_boot(config, ProcessStart(trust.read_marked_boot()), _Takeover(pair, ticket))
             return
         except (_BootEndedError, FencedError, OutOfSyncError) as error:
-            pair.become_passive(is_stale=isinstance(error, OutOfSyncError))
-        gc.unfreeze()  # The boot's cycles hold its index in memory.
+            is_stale = isinstance(error, OutOfSyncError)
+        install_signal_handlers()  # Those of the event loop refer to the whole boot.
+        gc.unfreeze()  # The boot's cycles hold its index in memory, and a session loads it again.
         gc.collect()
+        pair.become_passive(is_stale)
 
 
 def _run_boot(config: SiloConfig, start: ProcessStart, takeover: _Takeover | None = None) -> None:
@@ -123,6 +129,7 @@ def _run_boot(config: SiloConfig, start: ProcessStart, takeover: _Takeover | Non
             rules=config.disclosure.rules,
             thread_count=config.search_thread_count or len(os.sched_getaffinity(0)),
             upgrade_store=partial(upgrade_store, config),
+            loaded_segments=takeover.pair.segments.pop_segments() if takeover else None,
         ) as collection,
     ):
         chain.listeners.append(partial(_apply_policy, chain, collection))

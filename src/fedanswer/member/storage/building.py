@@ -115,6 +115,11 @@ class SegmentBuilder:
         """Map and verify a segment."""
         return Segment(self.directory / f"{name}{SEGMENT_SUFFIX}")
 
+    def load_index(self, segment: Segment) -> None:
+        """Load the index of an opened segment, unless it must be rebuilt first."""
+        if self.is_searchable(segment) and not segment.is_legacy:
+            segment.load_index()
+
     def list_segments(self) -> set[str]:
         """Return the name of each segment that has a file, even an incomplete one."""
         return {path.name.partition(".")[0] for path in self.directory.iterdir()}

@@ -21,6 +21,7 @@ from fedanswer.member.index.kernels.layout import ABSENT, Array
 from fedanswer.member.index.reply_columns import PlanColumns
 from fedanswer.member.index.search import Search
 from fedanswer.member.index.searching import Searcher
+from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.types import (
     CollectionStatistics,
@@ -63,7 +64,8 @@ class Collection:
     """The documents in `directory`. Every write is durable and visible to searches on return.
 
     The constructor returns ready to search: checksums are verified, kernels are loaded, and each
-    index that is corrupt or was built with other settings has been rebuilt.
+    index that is corrupt or was built with other settings has been rebuilt. It empties
+    `loaded_segments`, which has the results of `SegmentBuilder.load_index` by name.
     """
 
     def __init__(
@@ -76,6 +78,7 @@ class Collection:
         rules: DisclosureRules = DEFAULT_RULES,
         thread_count: int = 1,
         upgrade_store: Callable[[DocumentStore], None] = lambda store: None,
+        loaded_segments: dict[str, Segment] | None = None,
     ) -> None:
         builder = SegmentBuilder(
             directory.absolute() / SEGMENT_DIRECTORY_NAME, excluded_types, rules
@@ -83,7 +86,8 @@ class Collection:
         with report_storage_errors(), ExitStack() as stack:
             prepare_kernels()
             enter = stack.enter_context
-            self.store = enter(closing(DocumentStore(directory, reference_key, builder)))
+            store = DocumentStore(directory, reference_key, builder, loaded_segments or {})
+            self.store = enter(closing(store))
             upgrade_store(self.store)
             workers = enter(closing(WorkerPool()))
             self._merger = enter(closing(Merger(self.store, workers, thread_count)))

@@ -107,7 +107,14 @@ def report_storage_errors() -> Iterator[None]:
 class DocumentStore:
     """Thread-safe upserts, retractions and segment replacement. `snapshot` is always current."""
 
-    def __init__(self, directory: Path, reference_key: bytes, builder: SegmentBuilder) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        reference_key: bytes,
+        builder: SegmentBuilder,
+        loaded_segments: dict[str, Segment],
+    ) -> None:
+        self._loaded_segments = loaded_segments
         self.builder = builder
         self.retraction_version = 0
         self._pending_tokens: list[bytes] = []  # For the next commit of the retraction set.
@@ -132,6 +139,7 @@ class DocumentStore:
             self._catalog.close()
             self._watcher.close()
             raise
+        loaded_segments.clear()
         self.snapshot = Snapshot(views)
         self._remove_unlisted_segments(builder.list_segments())
         self._migrate_retractions()
@@ -526,9 +534,8 @@ class DocumentStore:
         sync_directory(self._directory)
 
     def _open_segment(self, name: str) -> Segment:
-        segment = self.builder.open_segment(name)
-        if self.builder.is_searchable(segment) and not segment.is_legacy:
-            segment.load_index()
+        if not (segment := self._loaded_segments.pop(name, None)):
+            self.builder.load_index(segment := self.builder.open_segment(name))
         segment.arrival_times[:] = self._catalog.read_arrival_times(name)
         segment.inherited_times[:] = self._catalog.read_arrival_times(
             name + INHERITED_SUFFIX, NEVER_REPLACED

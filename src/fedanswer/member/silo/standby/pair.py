@@ -27,6 +27,7 @@ from fedanswer.member.silo.standby.client import (
     fetch_pair_status,
     get_pair_addresses,
 )
+from fedanswer.member.silo.standby.loaded_segments import LoadedSegments
 from fedanswer.member.silo.standby.replica import Replica, read_ticket, write_ticket
 
 # Well above the primary's REPLY_TIMEOUT_S, so that in a partition it revokes the ticket first.
@@ -65,6 +66,7 @@ class Pair:
         self._can_reach_stores = can_reach_stores  # Within a timeout.
         self.is_stopping = False
         self.boot: ActiveBoot | None = None
+        self.segments = LoadedSegments(config)
         self._config = config
         address, self._peer_address = get_pair_addresses(config)
         self._lock = threading.Lock()
@@ -223,7 +225,7 @@ class Pair:
         with session.transfer_lock, closing(session):
             if session.has_ended:
                 return
-            replica = Replica(self._config)
+            replica = Replica(self._config, self.segments)
             channel.send_message(replica.list_inventory())
             while True:
                 transfer = channel.receive_message(messages.Transfer)

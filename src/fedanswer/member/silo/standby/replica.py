@@ -15,13 +15,13 @@ from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import FedanswerError, ProtocolError
 from fedanswer.common.protocol.policy import SignedPolicy
 from fedanswer.common.replication.streams import RecordKey
-from fedanswer.member.index.segment import Segment
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.key_rotation import activate_next_keys
 from fedanswer.member.silo.ledger.account_log import remove_old_days
 from fedanswer.member.silo.ledger.files import SEGMENT_SUFFIX, LedgerReader
 from fedanswer.member.silo.ledger.tickets import EMPTY_DISK_TICKET, create_owner_ticket
 from fedanswer.member.silo.standby import messages
+from fedanswer.member.silo.standby.loaded_segments import LoadedSegments
 from fedanswer.member.silo.standby.log_files import (
     list_log_sizes,
     read_record_groups,
@@ -67,17 +67,11 @@ def remove_ticket(config: SiloConfig) -> None:
         _get_ticket_path(config).unlink()
 
 
-def _is_segment_intact(path: Path) -> bool:
-    try:
-        return Segment(path).fingerprint is not None
-    except ProtocolError:
-        return False
-
-
 class Replica:
     """Applies the transfers of one session. Methods block, and raise OSError or FedanswerError."""
 
-    def __init__(self, config: SiloConfig) -> None:
+    def __init__(self, config: SiloConfig, segments: LoadedSegments | None = None) -> None:
+        self._segments = segments or LoadedSegments(config)
         self._config = config
         self._trust = TrustDirectory(config.trust_directory)
         self._segment_directory = config.collection_directory / SEGMENT_DIRECTORY_NAME
@@ -88,14 +82,17 @@ class Replica:
 
     def list_inventory(self) -> messages.Inventory:
         """Call this first. It verifies every segment, so that a damaged one is sent again."""
+        self._segments.retain_segments(())
+        load_segment = self._segments.load_segment
         for path in list(self._staging_directory.glob("*")):  # An interrupted catch-up resumes.
             destination = self._segment_directory / path.name.rpartition("+")[2]
-            if path == self._get_staged_path(destination) and _is_segment_intact(path):
+            if path == self._get_staged_path(destination) and load_segment(path, destination.name):
                 self._staged[destination] = path
             else:
                 path.unlink()
         config, trust = self._config, self._trust
-        paths = dict.fromkeys(filter(_is_segment_intact, self._segment_directory.glob("*")), b"")
+        stored_paths = set(self._segment_directory.glob("*")) - self._staged.keys()
+        paths = {path: b"" for path in stored_paths if load_segment(path, path.name)}
         paths |= {path: read_run_checksum(path) for path in self._run_directory.glob("*.run")}
         self._files = {self._get_name(path): version for path, version in paths.items()}
         digests = LedgerReader(config.ledger_directory, trust).list_segments()
@@ -121,7 +118,8 @@ class Replica:
         return None
 
     def check_files(self) -> None:
-        """Raise OSError if the disk was emptied, so that the session starts again."""
+        """Raise if the disk was emptied or a segment modified, so that the session starts again."""
+        self._segments.check_files()
         for path in map(self._config.data_directory.joinpath, self._files):
             path.stat()
         _get_ticket_path(self._config).stat()
@@ -143,7 +141,8 @@ class Replica:
             file.flush()
             os.fdatasync(file)  # One sync of a whole large file could exceed the peer's timeout.
         if chunk.is_last:
-            if destination.parent == self._segment_directory and not _is_segment_intact(path):
+            is_segment = destination.parent == self._segment_directory
+            if is_segment and not self._segments.load_segment(path, destination.name):
                 raise ProtocolError("corrupt_segment", f"The peer sent a damaged {chunk.path}")
             self._staged[destination] = path
 
@@ -165,6 +164,7 @@ class Replica:
             replace_catalog(directory, documents.catalog)
             self._remove_files(self._segment_directory, set(documents.files))
             self._files = documents.files
+            self._segments.retain_segments({Path(name).name for name in documents.files})
 
     def _remove_files(self, directory: Path, kept_names: set[str]) -> None:
         for path in directory.glob("*"):

@@ -175,7 +175,7 @@ class Replicator:
                 sender.send_heartbeat()
                 if self._count_stalled_heartbeats() > MAX_STALLED_HEARTBEATS and not self.problem:
                     self.hand_over("silo_stalled")
-                time.sleep(HEARTBEAT_INTERVAL_S)
+                sender.disconnected.wait(HEARTBEAT_INTERVAL_S)
         except (OSError, FedanswerError) as error:
             self._end_session(sender, error)
 

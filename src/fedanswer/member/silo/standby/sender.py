@@ -41,6 +41,7 @@ class Sender:
         self._config, self._store, self._chain = config, store, chain
         self._trust = TrustDirectory(config.trust_directory)
         self._session_id = secrets.token_bytes(16)
+        self.disconnected = threading.Event()
         self._log_lock = threading.Lock()
         self._live_logs: set[str] = set()  # The files whose every record `send_records` has seen.
         self._inventory = messages.Inventory({}, {})
@@ -60,6 +61,7 @@ class Sender:
     def disconnect(self) -> None:
         self._log.disconnect()
         self._transfer.disconnect()
+        self.disconnected.set()
 
     def close(self) -> None:
         self.disconnect()
