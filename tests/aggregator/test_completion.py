@@ -17,6 +17,7 @@ from fedanswer.common.protocol.requests import SESSION_HEADER_BYTES, AnswerRecor
 from fedanswer.common.protocol.supplements import join_records, read_supplement
 from fedanswer.common.replication.messages import Acknowledgment
 from fedanswer.common.replication.writer import Writer
+from fedanswer.enclave.aggregator import completion
 from fedanswer.enclave.aggregator.archive import fetch_record
 from fedanswer.enclave.aggregator.completion import Completer
 from fedanswer.enclave.aggregator.fences import FenceReader
@@ -27,6 +28,11 @@ from tests.aggregator.harness import Harness, create_query
 
 KEYS = [bytes(32)]
 LARGE_COUNT = 260
+
+
+@pytest.fixture(autouse=True)
+def read_fences_for_every_late_answer(monkeypatch):
+    monkeypatch.setattr(completion, "LARGE_ROSTER_FENCE_AGE_S", 0)
 
 
 class MemoryStore:
@@ -71,9 +77,9 @@ class Service(Harness):
         return batch
 
     async def complete_batch(self, batch, previous=None):
-        completion = Completion(batch, batch.queries[0], "grace_period", previous)
-        await self.completer.complete_query(completion)
-        return completion
+        answer = Completion(batch, batch.queries[0], "grace_period", previous)
+        await self.completer.complete_query(answer)
+        return answer
 
     async def save_first(self, *silos):
         first = await self.complete_batch(self.send_question(*silos))
@@ -203,13 +209,29 @@ async def test_repeated_search_supplements_only_its_own_roster_and_code(change, 
     assert (second.result is first, second.supplement) == (0 not in silos, b"")
 
 
+@pytest.mark.parametrize("is_second", [False, True])
+async def test_only_a_first_answers_slow_save_holds_new_queries(is_second):
+    service = Service()
+    answer = await service.save_first(0, 1)
+    service.send_replies(batch := answer.first.batch, 2)
+    delays_s = []
+
+    async def append_records(payloads, summary):
+        delays_s.append(service.completer.get_delay_s())
+
+    service.store.append_records = append_records
+    await service.complete_batch(batch, answer.saved if is_second else None)
+    assert [delay_s > 0 for delay_s in delays_s] == [not is_second]
+
+
 @pytest.mark.parametrize("is_finished", [False, True])
 @pytest.mark.parametrize(("is_save_later", "expected_read_count"), [(True, 0), (False, 1)])
 async def test_only_a_later_save_replaces_a_fence_read(
     is_finished, is_save_later, expected_read_count
 ):
     reader, earlier_s = FenceReader(store := MemoryStore()), time.monotonic()
-    save = reader.start_append(asyncio.sleep(0.01))
+    save = asyncio.create_task(reader.run_append(asyncio.sleep(0.01)))
+    await asyncio.sleep(0)
     since_s = earlier_s if is_save_later else time.monotonic() + 1e-9
     if is_finished:
         await save
@@ -220,11 +242,12 @@ async def test_only_a_later_save_replaces_a_fence_read(
 
 async def test_failed_save_is_no_fence_read():
     async def fail_save():
+        await asyncio.sleep(0)
         raise RefusalError("unavailable", "")
 
     reader, since_s = FenceReader(store := MemoryStore()), time.monotonic()
-    reader.start_append(fail_save())
-    with pytest.raises(RefusalError):
-        await reader.wait_for_fences(since_s)
+    calls = reader.run_append(fail_save()), reader.wait_for_fences(since_s)
+    errors = await asyncio.gather(*calls, return_exceptions=True)
+    assert list(map(type, errors)) == [RefusalError] * 2
     await reader.wait_for_fences(since_s)
     assert store.read_count == 1

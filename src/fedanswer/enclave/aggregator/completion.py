@@ -31,12 +31,16 @@ from fedanswer.enclave.aggregator.refusals import (
     find_exhausted,
     find_refusals,
 )
+from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER
 from fedanswer.enclave.aggregator.witnesses import Witnesses
 from fedanswer.enclave.runtime import Enclave
 
 # The duration of a small batch is that of few queries, so it is padded: its composition to a
 # multiple of a tick, and the whole to a minimum (journal/complete-answers.md).
 MAX_SMALL_BATCH_QUERIES, COMPOSITION_TICK_S, MIN_SMALL_BATCH_DURATION_S = 4, 0.005, 0.025
+# P4 needs fences that were read after the query arrived. A late answer uses a recent read as well,
+# but must not wait for slow stores twice.
+LARGE_ROSTER_FENCE_AGE_S = 1.0
 # By size class, the time that a silo adds if it holds everything (journal/second-answers.md).
 _HOLDER_COSTS_S = [
     1e-6 * ((3 + subject_capacity) / 4 + terms.term_count / 10 + 2.5 * bool(terms.term_count))
@@ -90,7 +94,7 @@ class Completer:
         self._groups: dict[Batch | None, tuple[list[Completion], asyncio.Task[None]]] = {}
 
     def get_delay_s(self) -> float:
-        """Return the age of the oldest unfinished save."""
+        """Return the age of the oldest unfinished save of first answers."""
         return time.monotonic() - self._save_times_s[0] if self._save_times_s else 0.0
 
     def prefetch_fences(self, batch: Batch) -> None:
@@ -109,7 +113,9 @@ class Completer:
 
     async def _complete_group(self, key: Batch | None) -> None:
         group, _ = self._groups.pop(key)
-        self._save_times_s.append(started_at_s := time.monotonic())
+        # Second answers yield to other work, so their time says nothing about the stores.
+        save_times_s = self._save_times_s if key else []
+        save_times_s.append(started_at_s := time.monotonic())
         by_batch = defaultdict[Batch, list[Completion]](list)
         for completion in group:
             by_batch[completion.batch].append(completion)
@@ -121,7 +127,7 @@ class Completer:
                 self._metrics.count_stage("save", time.monotonic() - composed_at_s)
         except Exception as error:
             _refuse_unfinished(group, error)
-        self._save_times_s.remove(started_at_s)
+        save_times_s.remove(started_at_s)
         small_batches = [each for each in by_batch if len(each.queries) <= MAX_SMALL_BATCH_QUERIES]
         sent_at_s = max((batch.sent_at_s for batch in small_batches), default=0)
         if (delay_s := sent_at_s + MIN_SMALL_BATCH_DURATION_S - time.monotonic()) > 0:
@@ -130,11 +136,12 @@ class Completer:
     async def _wait_for_fences(self, batches: list[Batch], is_first: bool) -> None:
         batch, now_s = batches[0], time.monotonic()
         since_s = max(map(_get_newest_arrival_s, batches))
-        grace_s = batch.policy.grace_period_ms / 1000
+        is_large = batch.roster.count > MAX_SMALL_ROSTER
+        max_age_s = LARGE_ROSTER_FENCE_AGE_S if is_large else batch.policy.grace_period_ms / 1000
         if is_first:
             self._fences.record_reply_time(now_s - batch.sent_at_s)
-        if not is_first or batch.replied_at_s > batch.sent_at_s + grace_s:
-            since_s = max(since_s, now_s - grace_s)  # A standby may have taken over meanwhile.
+        if not is_first or batch.replied_at_s > batch.sent_at_s + max_age_s:
+            since_s = max(since_s, now_s - max_age_s)  # A standby may have taken over meanwhile.
         await self._fences.wait_for_fences(since_s)
 
     def _get_valid_outcomes(self, batch: Batch, received: Outcomes) -> Outcomes:
@@ -177,10 +184,12 @@ class Completer:
         if tick_s:
             await asyncio.sleep((started_at_s - time.monotonic()) % tick_s)
         composed_at_s = time.monotonic()
-        saves = [self._fences.start_append(self._save_records(*each)) for each in by_second.items()]
-        results = await asyncio.gather(*saves, return_exceptions=True)
-        if failure := next(filter(None, results), None):
-            raise failure
+        saves = [self._fences.run_append(self._save_records(*each)) for each in by_second.items()]
+        if len(saves) == 1:
+            await saves[0]
+        else:
+            for failure in filter(None, await asyncio.gather(*saves, return_exceptions=True)):
+                raise failure
         return composed_at_s
 
     def _create_records(self, batch: Batch, group: list[Completion]) -> list[_Record]:
