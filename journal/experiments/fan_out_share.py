@@ -43,7 +43,6 @@ from fedanswer.common.protocol.fanout import (
 )
 from fedanswer.common.protocol.launch import EnclaveConfig
 from fedanswer.common.protocol.policy import PolicyChain
-from fedanswer.enclave.aggregator import roster
 from fedanswer.enclave.aggregator.freshness import FreshnessChecker
 from fedanswer.enclave.aggregator.inbound import InboundLinks, connect_own_leaf
 from fedanswer.enclave.aggregator.leaf import Leaf
@@ -192,11 +191,10 @@ async def run_roots(consortium, options):
         times_s.append(time.monotonic() - batch.sent_at_s)
 
     async def send_batches(duration_s):
-        tasks, step_s = set(), getattr(roster, "get_leaf_tick_s", roster.get_tick_s)(2700)
-        for _ in range(round(duration_s / step_s)):
-            await asyncio.sleep(step_s - time.time() % step_s + 0.001)
-            phase = int(time.time() % TICK_S / step_s)
-            for each in roots[phase :: round(TICK_S / step_s)]:
+        tasks = set()
+        for _ in range(round(duration_s / TICK_S)):
+            await asyncio.sleep(TICK_S - time.time() % TICK_S + 0.001)
+            for each in roots:
                 size = int(options.rate * TICK_S / ROOT_COUNT + random.random())
                 batch = [create_query(timeout_s=2.5, query=q) for q in random.sample(queries, size)]
                 tasks.add(

@@ -27,7 +27,7 @@ def test_tick_is_halved_only_for_distant_silos_that_keep_up(durations_s, silo_co
     assert choose_tick_s(queue, silo_count, 0) == expected_s
 
 
-async def test_large_rosters_root_sends_once_in_its_phase_and_ahead_of_a_composition(monkeypatch):
+async def test_large_rosters_root_sends_once_a_tick_and_ahead_of_a_composition(monkeypatch):
     def add_query(at_s):
         clock.return_value = 1000 + at_s
         query = mock.Mock(received_at_s=clock())
@@ -38,16 +38,16 @@ async def test_large_rosters_root_sends_once_in_its_phase_and_ahead_of_a_composi
     queue = mock.Mock(entries=[], root_count=30, add_entry=lambda _: [], pop_expired=lambda _: [])
     queue.pop_batch.return_value = []
     chain = mock.Mock(**{"current.members": range(2700)})
-    scheduler = BatchScheduler(chain, mock.Mock(), queue, float, root_number=3)
+    scheduler = BatchScheduler(chain, mock.Mock(), queue, float)
     scheduler._pacer.add_query(1000, 2700, 30)
     for name in ("time", "monotonic"):
         monkeypatch.setattr(time, name, clock)
     monkeypatch.setattr(loop, "call_later", call_later := mock.Mock())
-    await add_query(0.01)
-    for clock.return_value, expected_count in ((1000.02, 0), (1000.04, 1), (1000.041, 1)):
+    await add_query(0.06)
+    for clock.return_value, expected_count in ((1000.07, 0), (1000.09, 1), (1000.091, 1)):
         scheduler.send_due_batches()
         assert queue.pop_batch.call_count == expected_count
-    await add_query(0.045)
+    await add_query(0.095)
     assert [call.args[0] for call in call_later.call_args_list] == pytest.approx([0.04, 0.105])
     for task in tasks:
         task.cancel()
@@ -57,9 +57,3 @@ def test_idle_root_sends_at_once_and_a_busy_one_on_the_tick():
     pacer = TickPacer()
     assert [pacer.add_query(0, 120, 5) for _ in range(20)] == [True] * 8 + [False] * 12
     assert all(pacer.add_query(2 + index / 7, 120, 5) for index in range(100))
-
-
-def test_small_rosters_roots_share_one_batch_of_each_silo():
-    chain = mock.Mock(current=mock.Mock(members=range(120)))
-    schedulers = [BatchScheduler(chain, None, None, float, number) for number in range(3)]
-    assert {each.get_phase_s() for each in schedulers} == {0}

@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -55,10 +54,9 @@ class IncompleteAnswer:
 class LateReplies:
     """`answers` holds each incomplete answer by its ID, for LATE_REPLY_RETENTION_S."""
 
-    def __init__(self, completer: Completer, get_phase_s: Callable[[], float] = float) -> None:
+    def __init__(self, completer: Completer) -> None:
         self.answers: dict[str, IncompleteAnswer] = {}
         self._completer = completer
-        self._get_phase_s = get_phase_s
         self._queue: dict[Batch, tuple[asyncio.Event, float]] = {}  # With each one's cost.
 
     def add_answer(self, first: Completion, saved: SavedAnswer) -> None:
@@ -87,9 +85,9 @@ class LateReplies:
         return second
 
     def _schedule_tick(self, batch: Batch) -> None:
-        """Second answers start together, half a tick from this root's batches, and share a save."""
+        """Second answers start together, half a tick from the roots' batches, and share a save."""
         tick_s = get_tick_s(batch.roster.count)
-        delay_s = (self._get_phase_s() + tick_s / 2 - time.time()) % tick_s
+        delay_s = (tick_s / 2 - time.time()) % tick_s
         delay_s += tick_s * (delay_s < tick_s / 10)  # A timer can run early.
         asyncio.get_running_loop().call_later(delay_s, self._release_batches)
 

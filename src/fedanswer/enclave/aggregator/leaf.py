@@ -18,7 +18,7 @@ from fedanswer.enclave.aggregator.leaf_status import StatusPublisher
 from fedanswer.enclave.aggregator.merged_batch import MergedBatch, group_requests, partition_silos
 from fedanswer.enclave.aggregator.peer_messages import LeafReport, PeerKind, PeerLink, RootBatch
 from fedanswer.enclave.aggregator.reports import MAX_REPORT_BYTES, Event, Request
-from fedanswer.enclave.aggregator.roster import Roster, get_leaf_tick_s, get_roster, get_tick_s
+from fedanswer.enclave.aggregator.roster import Roster, get_roster, get_tick_s
 from fedanswer.enclave.aggregator.sessions import SiloSession, SiloSessions
 
 TICK_MARGIN_SHARE = 0.25  # Roots send on the tick, and a leaf so much of a tick later.
@@ -26,7 +26,7 @@ MAX_QUEUED_PLAN_BYTES = 2 * 2**20  # To one silo.
 MAX_QUEUED_QUERIES, MAX_OPEN_BATCHES = 4096, 2048
 # After both without a response, roots test the silo's link. On a large roster, some machine of
 # silos is always slow, and challenges would add to its load.
-SILO_SILENCE_S, SILO_SILENCE_TICKS = 0.3, 8
+SILO_SILENCE_S, SILO_SILENCE_TICKS = 0.3, 15
 TIMER_RESOLUTION_S = 0.001
 _REPLY = FanoutKind.REPLY.value
 
@@ -135,7 +135,8 @@ class Leaf:
 
     def _find_silent_silos(self, now_s: float) -> int:
         roster = self._status.roster
-        since_s = now_s - max(SILO_SILENCE_S, SILO_SILENCE_TICKS * get_tick_s(roster.count))
+        tick_s = get_tick_s(roster.count, is_shortest=True)
+        since_s = now_s - max(SILO_SILENCE_S, SILO_SILENCE_TICKS * tick_s)
         indexes = roster.policy.member_indexes
         members = {
             session.member
@@ -166,7 +167,7 @@ class Leaf:
             return
         self._queue.append(request)
         self._queued_query_count += len(batch.askers)
-        tick_s = get_leaf_tick_s(roster.count)
+        tick_s = get_tick_s(roster.count, is_shortest=True)
         # Roots resend at slightly different times, and cannot wait for a whole tick.
         interval_s = tick_s / 2 if batch.section.is_resent else tick_s
         delay_s = (TICK_MARGIN_SHARE * tick_s - time.time()) % interval_s * (not batch.is_immediate)

@@ -29,7 +29,6 @@ from fedanswer.enclave.aggregator.roster import (
     MAX_SMALL_ROSTER,
     Mask,
     get_roster,
-    get_tick_s,
     pack_bitmap,
 )
 from fedanswer.enclave.aggregator.routes import LeafState, Router, Routes
@@ -105,8 +104,8 @@ class Root:
             self._abandon_leaf(leaf)
         roster = get_roster(self._chain)
         silent_links = router.iterate_silent_links(roster) if self.batches else ()
-        tick_s = get_tick_s(roster.count, is_shortest=True)
-        for leaf, member in self._broken_links.review_links(silent_links, tick_s, now_s):
+        links = self._broken_links.review_links(silent_links, roster.count, now_s, time.time())
+        for leaf, member in links:
             self._abandon_link(leaf, member, now_s)
         for leaf in router.pop_due_pings(now_s) if self.batches else ():
             leaf.link.send(PeerKind.PING, encode_message(max(leaf.slow_until_s - now_s, 0.0)))
@@ -205,10 +204,12 @@ class Root:
             batch.is_lost |= batch.leaf_numbers == leaf.number
 
     def _abandon_link(self, leaf: LeafState, member: str, now_s: float) -> None:
+        """A large roster's answered batches keep waiting on that link, in case it is only slow."""
         self.failed_link_count += 1
         self.router.record_broken_link(leaf.number, member, now_s)
         for batch in self.batches.values():
-            if (silo := batch.policy.member_indexes.get(member)) is not None:
+            silo = batch.policy.member_indexes.get(member)
+            if silo is not None and (batch.roster.count <= MAX_SMALL_ROSTER or batch.is_urgent):
                 batch.is_lost[silo] |= batch.leaf_numbers[silo] == leaf.number
 
     def _resend_batches(self) -> None:

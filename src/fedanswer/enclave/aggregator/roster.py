@@ -19,8 +19,6 @@ Indexes = NDArray[np.intp]
 # A silo's fixed cost for a batch and a leaf's for a frame set the tick (journal/leaves.md).
 MAX_SMALL_ROSTER, MAX_MEDIUM_ROSTER = 256, 1024
 SMALL_TICK_S, MEDIUM_TICK_S, LARGE_TICK_S = 0.025, 0.05, 0.1
-# A large roster's roots take turns, so that each burst of frames is smaller.
-LARGE_PHASE_COUNT = 2
 
 
 def get_tick_s(member_count: int, is_shortest: bool = False) -> float:
@@ -28,12 +26,6 @@ def get_tick_s(member_count: int, is_shortest: bool = False) -> float:
     if member_count > MAX_SMALL_ROSTER:
         return LARGE_TICK_S if member_count > MAX_MEDIUM_ROSTER else MEDIUM_TICK_S
     return SMALL_TICK_S / 2 if is_shortest else SMALL_TICK_S
-
-
-def get_leaf_tick_s(member_count: int) -> float:
-    """Return the interval of a busy leaf's batches. A root's ticks are some of these."""
-    phase_count = LARGE_PHASE_COUNT if member_count > MAX_MEDIUM_ROSTER else 1
-    return get_tick_s(member_count, is_shortest=True) / phase_count
 
 
 def create_boot_stamp(boot: Boot) -> bytes:

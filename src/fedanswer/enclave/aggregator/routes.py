@@ -22,6 +22,9 @@ PING_INTERVAL_PER_LEAF_S, SAMPLE_FACTOR = 0.005, 6
 # The usual round trip is the median of the leaves' recent peaks, so all timeouts grow with load.
 PEAK_DECAY, MAX_PEAK_S = 0.8, 0.5  # The first is for each ping.
 LEAF_TIMEOUT_S = 0.2  # Beyond twice the usual round trip.
+# First answers wait for no single one of so many leaves, so a starved one is given more time. Once
+# it has timed out, its silos do not return at the end of each stall.
+MANY_LEAVES, MANY_LEAVES_TIMEOUT_S = 12, 0.7
 # A ping is late after twice the usual round trip and LATE_PING_S. It adds 1 to the leaf's score,
 # and any other subtracts TIMELY_PING_CREDIT.
 LATE_PING_S, TIMELY_PING_CREDIT, SLOW_SCORE = 0.05, 0.25, 3
@@ -147,18 +150,22 @@ class Router:
         step_s = min(max(now_s - self._reviewed_at_s, REVIEW_INTERVAL_S), 2 * REVIEW_INTERVAL_S)
         self._reviewed_at_s = now_s
         self.usual_round_trip_s = median_low([each.peak_round_trip_s for each in leaves] or [0.0])
-        timeout_s, silent, resumed = LEAF_TIMEOUT_S + 2 * self.usual_round_trip_s, [], []
+        has_many, silent, resumed = len(leaves) >= MANY_LEAVES, [], []
+        timeout_s = MANY_LEAVES_TIMEOUT_S if has_many else LEAF_TIMEOUT_S
+        timeout_s += 2 * self.usual_round_trip_s
         for leaf in leaves:
             leaf.silence_s += step_s * leaf.has_ping
             if leaf.peer.signing_key != self._own_key:
                 if leaf.silence_s >= timeout_s:
                     silent.append(leaf)
-                    if leaf.silence_s > LONG_SILENCE_S:
+                    if has_many or leaf.silence_s > LONG_SILENCE_S:
                         leaf.slow_until_s = leaf.avoided_until_s = now_s + AVOIDANCE_S
                 elif now_s < leaf.avoided_until_s:
                     resumed.append(leaf)
         slow = [each for each in leaves if each.status and each.status.is_slow]
         slow.sort(key=lambda leaf: leaf.peer.signing_key)
+        if has_many:
+            slow, resumed = list(dict.fromkeys(slow + resumed)), []
         del slow[max(len(leaves) // LEAVES_PER_SLOW_LEAF, 1) :]
         avoided = set(list(dict.fromkeys(silent + resumed + slow))[: len(leaves) // 2])
         broken_links = {key: end_s for key, end_s in self._broken_links.items() if end_s > now_s}

@@ -12,7 +12,7 @@ from fedanswer.enclave.aggregator.admission import AdmissionQueue
 from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.query import AdmittedQuery
 from fedanswer.enclave.aggregator.root import Root
-from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER, get_leaf_tick_s, get_tick_s
+from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER, get_tick_s
 
 IDLE_BURST_S = 1.0  # An idle service sends this many seconds' worth of batches without a wait.
 MAX_LEAD_SHARE = 0.2  # Of a tick. A batch that is due so soon leaves ahead of a composition.
@@ -50,10 +50,7 @@ def choose_tick_s(queue: AdmissionQueue[AdmittedQuery], member_count: int, now_s
 
 
 class BatchScheduler:
-    """`get_save_delay_s` returns the age of the oldest unfinished save.
-
-    Roots with consecutive values of `root_number` take different phases of a tick.
-    """
+    """`get_save_delay_s` returns the age of the oldest unfinished save."""
 
     def __init__(
         self,
@@ -61,7 +58,6 @@ class BatchScheduler:
         root: Root,
         queue: AdmissionQueue[AdmittedQuery],
         get_save_delay_s: Callable[[], float],
-        root_number: int,
     ) -> None:
         self.queue = queue
         self._chain = chain
@@ -69,14 +65,8 @@ class BatchScheduler:
         self._get_save_delay_s = get_save_delay_s
         self._pacer = TickPacer()
         self._futures: dict[AdmittedQuery, asyncio.Future[Batch | None]] = {}
-        self._root_number = root_number
         self._timer: asyncio.TimerHandle | None = None
         self._due_at_s = -math.inf  # Of the scheduled tick, or else of the last.
-
-    def get_phase_s(self) -> float:
-        """Return the wall-clock time of one of this root's ticks. A small roster has one phase."""
-        member_count = len(self._chain.current.members)
-        return self._root_number * get_leaf_tick_s(member_count) * (member_count > MAX_SMALL_ROSTER)
 
     def send_due_batches(self) -> None:
         """Call this before long work: a batch that misses the leaves' tick waits for another."""
@@ -100,7 +90,7 @@ class BatchScheduler:
     def _schedule_batches(self, tick_s: float) -> None:
         """A large roster's root is too busy to read its sockets between a tick and its batch."""
         now_s, is_large = time.monotonic(), len(self._chain.current.members) > MAX_SMALL_ROSTER
-        delay_s = max((self.get_phase_s() - time.time()) % tick_s, 0.001) if tick_s else 0
+        delay_s = max(-time.time() % tick_s, 0.001) if tick_s else 0
         if is_large and now_s + delay_s < self._due_at_s + tick_s / 2:
             delay_s += tick_s  # That tick's batch has left early.
         call_later = asyncio.get_running_loop().call_later if is_large else call_after_reading

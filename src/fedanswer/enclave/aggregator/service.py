@@ -100,11 +100,10 @@ class Aggregator:
         self._completer = Completer(
             enclave, self._store, self._key_manager, self._metrics, witnesses
         )
-        number = enclave.config.slot + enclave.config.aggregator_index
         self._scheduler = BatchScheduler(
-            self._chain, self._root, queue, self._completer.get_delay_s, number
+            self._chain, self._root, queue, self._completer.get_delay_s
         )
-        self._late_replies = LateReplies(self._completer, self._scheduler.get_phase_s)
+        self._late_replies = LateReplies(self._completer)
         self._authenticator = Authenticator(self._chain, enclave.keys, revocations)
         self._new_sessions = HostRequestPacer(self._start_request)
         # The ordinary requests, and those that wait for every silo.

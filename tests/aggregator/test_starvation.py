@@ -1,0 +1,63 @@
+"""Starved silos and leaves of a large roster, which must not be taken for failed ones."""
+
+import time
+
+import pytest
+
+from fedanswer.enclave.aggregator import routes
+from fedanswer.enclave.aggregator.broken_links import DECISION_INTERVAL_S
+from tests.aggregator.harness import Harness
+from tests.aggregator.test_leaves import list_served_silos
+
+SILO_COUNT, STEP_S = 260, 0.1
+
+
+@pytest.fixture
+def advance_clock(monkeypatch):
+    def advance(step_s):
+        times_s[0] += step_s
+
+    times_s = [1000.0]
+    monkeypatch.setattr(time, "monotonic", lambda: times_s[0])
+    monkeypatch.setattr(time, "time", lambda: times_s[0])
+    return advance
+
+
+@pytest.mark.parametrize("is_prompt", [False, True])
+async def test_only_silos_that_confirm_promptly_are_rerouted_and_all_at_once(
+    advance_clock, is_prompt
+):
+    """Ten silos fall silent at their leaf, one after the other, for longer than a batch lasts."""
+    harness, counts = Harness(SILO_COUNT, ["code"] * 2), []
+    silos = list_served_silos(harness, first := harness.send_batch(), harness.nodes[1])[:10]
+    harness.send_replies(first, *range(SILO_COUNT))
+    for step in range(round(3 * DECISION_INTERVAL_S / STEP_S)):
+        advance_clock(STEP_S)
+        if step < len(silos):
+            batch = harness.send_batch()
+            harness.send_replies(batch, *set(range(SILO_COUNT)).difference(silos[: step + 1]))
+            batch.is_answerable.set()
+        harness.run_ticks()
+        for index, silo in enumerate(silos):
+            if is_prompt or (step - index) % 7 == 6:
+                harness.confirm_challenges(harness.links[silo])
+        counts.append(harness.root.failed_link_count)
+    assert (sorted(set(counts)), harness.root.resend_count) == ([0, 10] if is_prompt else [0], 0)
+    served = list_served_silos(harness, harness.send_batch(), harness.nodes[1])
+    assert set(silos).isdisjoint(served) is is_prompt
+
+
+@pytest.mark.parametrize(("stall_s", "expected_count"), [(0.6, 0), (0.9, 1)])
+async def test_one_of_many_leaves_fails_at_most_once_although_it_stalls_repeatedly(
+    advance_clock, monkeypatch, stall_s, expected_count
+):
+    monkeypatch.setattr(routes, "MIN_SILOS_PER_LEAF", 1)
+    harness, node_index = Harness(60, ["code"] * routes.MANY_LEAVES), 1
+    harness.send_batch()
+    for is_paused, duration_s in [(True, stall_s), (False, 0.2)] * 3:
+        harness.nodes[node_index].is_paused = is_paused
+        harness.send_batch()
+        for _ in range(round(duration_s / routes.REVIEW_INTERVAL_S)):
+            advance_clock(routes.REVIEW_INTERVAL_S)
+            harness.run_ticks()
+    assert harness.root.resend_count == 2 * expected_count  # The first two batches.
