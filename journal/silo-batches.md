@@ -3,7 +3,7 @@
 ## Problem
 
 On separate machines, 2,700 silos took 48 µs a cell where a warm search takes 17. Machines with much steal time stayed seconds behind, and one late silo makes an answer incomplete.
-The aims were half the CPU time of a national batch, and 0.4 times 0.4.0's for the standard mix. **Both are missed: the ratios are 0.88 and 0.74.** A repeat and a backlog did become much cheaper.
+The aims were half the CPU time of a national batch, and 0.4 times 0.4.0's for the standard mix. **Both are missed: the ratios are 0.87 and 0.72.** A repeat and a backlog did become much cheaper.
 
 ## Method
 
@@ -56,6 +56,16 @@ Each took one batch, so the silo that could least afford it lost its shared writ
 | Without writes, one run | 134 | 106 | 99 |
 | With writes in batches of 20, beside 0.4.0's of 10, one run | 192 | 120 | 109 |
 
+With the cheaper patterns of `b0ce9312`, on a quieter machine, the ratios barely moved:
+
+| CPU µs a query | 0.4.0 | Before | `b0ce9312` |
+|---|---|---|---|
+| National batch | | 16.2, 16.3, 16.8 | 14.2, 14.3, 14.3 |
+| Standard mix in batches of 10, with writes | 118, 119, 126 | 95, 94, 100 | 85, 84, 91 |
+| In batches of 20, beside 0.4.0's of 10, one run | 121 | 77 | 69 |
+
+No run had 120 silos, which need more than the 4 CPUs.
+
 ## What stands in the way
 
 **We guessed wrongly** that the interpreter's time is proportional to the distinct functions on the path. Removing an estimated half of them saved 10 to 16% of it.
@@ -70,7 +80,7 @@ A plan's remaining bytes are the asker and the purpose (48), the values and word
 
 ## Large silos
 
-[`search_turns.py`](experiments/search_turns.py) with 3,000 queries a run, in 12 segments beside 0.4.0's 13. The code is `b89a4cd9` with the changes above, of which the large silo gains little. The typology tags closed the standard mix's gap.
+[`search_turns.py`](experiments/search_turns.py) with 3,000 queries a run, in 12 segments beside 0.4.0's 13. The code is `b89a4cd9` with the kernels' changes above, and without the cheaper patterns. The typology tags closed the standard mix's gap.
 
 | 3.4M documents, CPU µs a query | 0.4.0 | Now | Ratio |
 |---|---|---|---|
