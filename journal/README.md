@@ -114,6 +114,8 @@ In each area, entries about replaced designs come last.
 | | [large-rosters](large-rosters.md) | What grows with 2,700 members, and why p99 misses its goal there |
 | | [compact-replies](compact-replies.md) | Cells of 200 bytes, slots against a pool, and composition for 2,700 silos |
 | | [leaves](leaves.md) | How roots and leaves divide a batch, and what ticks, reports and failover cost |
+| | [idle-links](idle-links.md) | Replicas without a store, and what 150,000 links without batches cost |
+| | [store-tails](store-tails.md) | Three stores at 3,000 saves a second: their stalls, recovery and boot |
 | | [report-size](report-size.md) | Excerpt slots between leaves and roots, and the bytes that remain |
 | | [second-answers](second-answers.md) | Supplements against a new composition, shared fence reads, and padding by holders |
 | | [national-admission](national-admission.md) | The window and the end of the wait at 2,700 members |

@@ -71,11 +71,11 @@ class MemoryConsortium:
     def create_member_identity(self, name="bank-0"):
         return Identity(self.keys[name], self.copy_chain(), member=name)
 
-    def create_enclave_identity(self, measurement=MEASUREMENT, service_id=None):
+    def create_enclave_identity(
+        self, measurement=MEASUREMENT, service_id=None, role="aggregator", slot=0
+    ):
         keys = PrivateKeys.generate()
-        claims = EnclaveClaims(
-            service_id or self.chain.service_id, "aggregator", 0, keys.signing_key
-        )
+        claims = EnclaveClaims(service_id or self.chain.service_id, role, slot, keys.signing_key)
         evidence = self.attester.sign_document(
             measurement, keys.signing_key, encode_message(claims), self.now_s
         )

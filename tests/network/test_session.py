@@ -163,6 +163,14 @@ def test_renewal_loses_no_message_and_extends_the_session():
     assert len(pair.messages) == sent_count > 0
 
 
+def test_only_a_store_needs_a_slot_of_the_policy():
+    slot = CONSORTIUM.chain.current.store_slot_count
+    pair = SessionPair(enclave=CONSORTIUM.create_enclave_identity(slot=slot)).connect()
+    assert pair.initiator.peer.slot == slot
+    with expect_error("invalid_claims"):
+        SessionPair(enclave=CONSORTIUM.create_enclave_identity(role="store", slot=slot)).connect()
+
+
 def test_links_that_open_together_renew_at_different_times():
     pairs, renewal_counts = [SessionPair().connect() for _ in range(64)], []
     for share in (0.24, 0.375, 0.51):
