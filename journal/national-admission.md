@@ -8,7 +8,7 @@ Its rules were made for a quorum of 20 ms and one batch at a time. At 2,700 memb
 - A backlog left only when all of it fitted, and a "delayed" batch let no partial one overlap. That is stop-and-wait, at about 60 queries/s a root.
 - The same minimum, 945 in all, was too large for a service that has lost most of its capacity. Every batch then timed out.
 
-Above 256 members the target is now 0.62 s at this size, any free part of the window is used, and a root's window is 8 to 96. It starts at its maximum, and falls to twice the outstanding cost at the first slow batch.
+Above 256 members the target is now 1 s, any free part of the window is used, and a root's window is 12 to 96. It starts at its maximum. A slow batch cuts it to twice the outstanding cost, divided by the square of the time over the target.
 
 `python -m journal.experiments.national_admission` puts 30 production queues before one shared queue of fixed capacity, with 1,500 queries/s for 30 s. One root gets a tenth of them. It models no CPU, client or retry. One seed; the changes were not run apart.
 
@@ -16,13 +16,16 @@ Above 256 members the target is now 0.62 s at this size, any free part of the wi
 |---|---|---|---|---|---|
 | Quorum after 250 ms | 1,458; 1,488 | 1,044; **0** | 0; 0 | 685; **428** | |
 | After 400 ms | 1,413; 1,488 | 2,356; **0** | 0; 0 | 846; 607 | |
-| 600 ms later for 3 s | 1,375; 1,481 | 2,382; 165 | 0; 0 | 1,628; 997 | 358; 293 |
+| 600 ms later for 3 s | 1,375; 1,490 | 2,382; 93 | 0; 0 | 1,628; 998 | 358; 355 |
 | Stores stop for 0.5 s | 1,453; 1,488 | 1,063; **0** | 0; 0 | 714; 509 | |
-| Capacity of 1,400 | 1,405; 1,389 | 2,431; 2,345 | 0; 0 | 894; 1,248 | 231; 230 |
-| Capacity of 750 | 748; 751 | 20,910; 21,683 | 0; 410 | 2,228; 2,371 | 606; 208 |
-| Capacity of 400 | **92; 392** | 30,955; 32,159 | 7,677; 2,748 | 2,497; 2,388 | 691; 202 |
+| Capacity of 1,400 | 1,405; 1,426 | 2,431; 1,595 | 0; 0 | 894; 1,389 | 231; 246 |
+| Capacity of 750 | 748; 749 | 20,910; 21,422 | 0; 520 | 2,228; 2,370 | 606; 236 |
+| Capacity of 400 | **92; 399** | 30,955; 31,997 | 7,677; 1,587 | 2,497; 2,309 | 691; 249 |
 
-The price is in the last three rows. Slightly above capacity, answers take 0.4 s longer. A sudden overload of two to four times first fills the large window, and some queries of its first seconds time out.
+The price is in the last three rows. Slightly above capacity, answers take 0.5 s longer. A sudden overload of two to four times first fills the large window, and some queries of its first seconds time out.
+
+**A target of 0.62 s was a wrong guess.** In the fifth national run, starved machines made a tenth of the quorums take over 0.98 s, and roots that were 65% busy refused 61,752 requests. Refusing shortens no such delay.
+With a quorum after 0.8 s at any load, the model answered 480 of 1,000 queries/s, and with the target of 1 s all. The slow-save rule also counted second answers, which yield to other work on purpose, and no longer does.
 
 **The model hid a starved root.** A replay of 2,700 links put three roots on one CPU, and offered 400 queries/s for 25 s. The first version divided a service's window among its roots, so each had 90 to 900, and most of its delay came after the quorum.
 The bounds are now those of one root, and the age of its oldest save counts too. One run each; clients hold bulk calls, so their latencies say little.
@@ -31,7 +34,8 @@ The bounds are now those of one root, and the age of its oldest save counts too.
 |---|---|---|---|---|
 | About those of small rosters | 9,311 | 21 | 6,416 | 545; 2,920 |
 | First version | 9,955 | 414 | 3,895 | 785; 12,952 |
-| **Now** | 9,519 | 0 | 7,618 | 546; 2,904 |
+| Bounds for each root | 9,519 | 0 | 7,618 | 546; 2,904 |
+| **Also the target of 1 s, and no hold for second answers** | 10,823 | 1 | 8,753 | 544; 2,906 |
 
 ## The slowest tenth
 

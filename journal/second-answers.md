@@ -58,6 +58,7 @@ and a client that has had the second answer returns it again when a later call f
 ## Requests to the stores
 
 Every acknowledged append returns the fences, so a save that started after a query arrived replaces that query's read. A root now delays the read until it must start to end in time, and mostly never sends it.
+An answer that is over 250 ms late used a read of that age, and so waited for slow stores twice: in the fifth national run, that wait and the composition had a p90 of 228 ms. Above 256 members the age is now 1 s.
 Second answers start half a tick after the batches, and those of one second share a save. By calculation, a busy root sends each store 14 requests a second and not 30.
 
 | Other change | Its own gain |

@@ -8,6 +8,7 @@ from tests.aggregator.national_model import Scenario, get_percentile_s, run_scen
 SCENARIOS = {
     "normal": Scenario(),
     "slow_quorum": Scenario(quorum_s=0.4),
+    "starved_hosts": Scenario(rate=1000, quorum_s=0.8, busiest_root_share=0.05),
     "slowdown": Scenario(slowdown_s=0.6),
     "store_stall": Scenario(store_stall_s=0.5),
     "capacity_1400": Scenario(capacity=1400),

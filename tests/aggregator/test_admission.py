@@ -182,7 +182,7 @@ def test_old_backlog_that_drains_is_not_shed():
         (0.04, 20, (1024, 1024)),
         (0.2, 20, (32, 128)),
         (0.04, 2700, (96, 96)),
-        (0.3, 2700, (8, 16)),
+        (0.3, 2700, (12, 24)),
     ],
 )
 def test_lagging_event_loop_shrinks_the_window(lag_s, member_count, expected_range):
@@ -238,7 +238,9 @@ def test_slow_save_holds_all_but_light_queries(save_delay_s, outstanding_cost, e
     assert sizes == expected_sizes
 
 
-@pytest.mark.parametrize("options", [{}, {"quorum_s": 0.4}, {"store_stall_s": 0.5}])
+@pytest.mark.parametrize(
+    "options", [{}, {"quorum_s": 0.4}, {"store_stall_s": 0.5}, {"quorum_s": 0.8, "rate": 700}]
+)
 def test_national_service_below_capacity_refuses_nothing_and_adds_no_wait(options):
     results = run_scenario(scenario := Scenario(duration_s=14, **options))
     assert (results.refused, results.timed_out) == ([], [])

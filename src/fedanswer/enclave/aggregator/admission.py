@@ -16,8 +16,10 @@ STANDING_QUEUE_S, OVERLOAD_QUEUE_S = 1.0, 0.4
 # The window is the cost that awaits a quorum. These sizes are of all aggregators together.
 MIN_SERVICE_COST, INITIAL_SERVICE_COST, MAX_SERVICE_COST = 18, 64, 1024
 MIN_SERVICE_COST_PER_MEMBER = 0.35
-MIN_PACED_COST, MAX_PACED_COST = 8, 96  # Of one root of a large roster, whatever their number.
-TARGET_BATCH_DURATION_S = 0.35  # Until the quorum. A large roster adds its `fan_out_s`.
+MIN_PACED_COST, MAX_PACED_COST = 12, 96  # Of one root of a large roster, whatever their number.
+TARGET_BATCH_DURATION_S = 0.35  # Until the quorum.
+# Starved machines delay a large roster's quorum whatever the load, and no refusal helps then.
+PACED_BATCH_DURATION_S = 1.0
 # After its quorum, an answer needs several iterations of the event loop, which load lengthens.
 SAVE_ITERATION_COUNT, FREE_LAG_S = 6, 0.05
 # What each member may send as light, a second to all aggregators and at once to one.
@@ -242,7 +244,7 @@ class AdmissionQueue(Generic[E]):
         )
         # The minimum rises slowly, so that it follows a lasting change of the network.
         self._min_duration_s = min(self._min_duration_s * 1.001, duration_s)
-        target_s = TARGET_BATCH_DURATION_S + self._slack_s
+        target_s = PACED_BATCH_DURATION_S if self._is_paced else TARGET_BATCH_DURATION_S
         limit_s = target_s if self._is_paced else self._min_duration_s + DELAYED_EXCESS_S
         is_delayed = duration_s > limit_s
         self._delayed_batch_count = self._delayed_batch_count + 1 if is_delayed else 0
@@ -256,7 +258,8 @@ class AdmissionQueue(Generic[E]):
             duration_s += max(lag_s, self._save_delay_s * self._is_paced)
         factor = min(math.sqrt(target_s / max(duration_s, 0.001)), max_factor)
         if self._is_paced and factor < 1:  # An unused part of the window would delay its effect.
-            self._window = min(self._window, max(2 * self._outstanding_cost, self._min_window))
+            cost_limit = 2 * self._outstanding_cost * (target_s / duration_s) ** 2
+            self._window = min(self._window, max(cost_limit, self._min_window))
         # The additive term makes the windows of aggregators that share the silos converge.
         step = self._window * (factor - 1) + self._is_window_full * self._max_window / 64
         # One step for each window's worth of batches, however small they are.
