@@ -17,13 +17,13 @@ The third was counted in the simulation's hardest setting: one client, 24 aggreg
 | Client | Failed runs of `bulk` | Of `burst` |
 |---|---|---|
 | As it was | 16 of 50 | 5 of 50 |
-| Bulk calls start with 64 slots, which grow only while answers take under 0.6 s, as in LEDBAT | 0 or 1 of 50 | 3 to 5 of 50 |
+| Bulk calls start with 64 slots, which grow only while answers take under 0.6 s, as in LEDBAT (removed) | 0 or 1 of 50 | 3 to 5 of 50 |
 | Priority for an investigator with few calls, while calls are held (rejected) | Not run | 3 of 50 |
-| Priority for one with few calls, while the client has over 64 | 0 of 100 | Not run |
-| The second and the fourth | 0 of 100 | 0 of 100 |
+| Priority for one with few calls, while the client has over 64 | 0 of 100 | 0 of 100 |
 
-The fourth suffices for the client's own investigators. The second stays for those of other clients: over 15 runs, the mean of the investigators' p90 falls from 0.75 to 0.64 s.
-It costs a bulk caller three round trips at its start, and holds one with over 64 calls in flight while answers are slow.
+The second lowered the mean of all investigators' p90 from 0.75 to 0.64 s, over 15 runs. **It was removed after the fifth national run**, in which answers took 2 s and bulk lookups were held for up to 60 s.
+64 slots carry 32 calls a second at that latency, and a heavy member sends 45, although its calls did not cause the delay. That cause was computed, and not traced.
+Only the fourth remains. A window that refusals have closed now also doubles in each round trip once they have ended, where it grew by a quarter.
 
 ## The cost of waiting
 
@@ -79,7 +79,7 @@ The parser now tests that first, and skips the expressions whose digit or keywor
 | In a loop, µs | 946, 601 | 503, 374 |
 | Function calls | 1,336 | 737 |
 
-**A whole call misses its target of half of 0.4.0's CPU time** ([figures](../docs/performance.md#120-silos-on-one-machine)). At 300 calls a second, each call starts with cold caches:
+**A whole call misses its target of half of 0.4.0's CPU time.** Against six silos it took 1.36 and 1.38 ms, where 0.4.0 took 1.62 and 1.60. [With 120](../docs/performance.md#120-silos-on-one-machine), noise hid that gain. At 300 calls a second, each call starts with cold caches:
 a parse then adds 750 µs to a typed lookup's 610, twice its time in a loop. No function has over 6% of either profile.
 What remains is the amount of Python that a call touches. A cache by the question's shape would avoid it, but the rules for cards, tax IDs and dates read the digits.
 

@@ -50,9 +50,7 @@ def test_fixed_set_of_callers_is_never_refused(harness, answers_per_tick):
 @pytest.mark.parametrize("is_bulk", [False, True])
 def test_waiting_call_is_held_again_after_overloaded(harness, is_bulk):
     harness.set_flags(is_busy=True)
-    harness.add_calls(2400, is_bulk=is_bulk, cost=3)
-    for _ in range(400):  # The bulk window grows to its maximum.
-        harness.answer_attempts(1)
+    harness.add_calls(2000, is_bulk=is_bulk, cost=3)
     harness.advance_time(1.1)
     for _ in range(300):
         harness.fail_attempt(OVERLOADED)
@@ -287,15 +285,14 @@ def test_rest_of_a_burst_that_drained_fast_still_waits(harness, count, name_coun
     assert (harness.answer_all(), harness.refused) == (60, [])
 
 
-@pytest.mark.parametrize(("delay_s", "expected_count"), [(0.2, 384), (1, 64)])
-def test_bulk_calls_in_flight_grow_only_while_answers_are_prompt(harness, delay_s, expected_count):
+def test_window_of_a_bulk_backlog_doubles_once_the_refusals_end(harness):
     harness.set_flags(is_busy=True)
     harness.add_calls(5000, is_bulk=True)
-    assert len(harness.attempts) == 64
-    for round_delay_s in [0.2] * 4 + [delay_s] * 4:
-        harness.advance_time(round_delay_s)
+    refuse_all_attempts(harness)
+    for _ in range(12):
+        harness.advance_time(0.5)
         harness.answer_attempts(len(harness.attempts))
-    assert len(harness.attempts) == expected_count
+    assert len(harness.attempts) == 384
 
 
 @pytest.mark.parametrize("is_bulk", [False, True])

@@ -152,7 +152,7 @@ class CallScheduler:
         self._started[call] = None
         self._update_call(call, now_s)
         self.window.set_preparing(call, False)
-        self._admit_held_calls(now_s)
+        self._admit_held_calls()
         self._request_tick(self._get_review_time(call), now_s)
 
     def remove_call(self, call: Call, is_answered: bool, now_s: float) -> None:
@@ -167,7 +167,7 @@ class CallScheduler:
         if call.cost:
             is_shed = not is_answered and call.cause is Cause.OVERLOADED
             self.window.remove_entry(call, now_s, is_answered, is_shed)
-            self._admit_held_calls(now_s)
+            self._admit_held_calls()
         call.attempts = []  # Ends the reference cycle, so no garbage collection is needed.
 
     def handle_failure(
@@ -212,7 +212,7 @@ class CallScheduler:
         for call in self.window.pop_expired(now_s, table.report.has_recent_outage):
             call.cause = Cause.OVERLOADED
             self._refuse_call(call, self._explain_overload(call))
-        self._admit_held_calls(now_s)
+        self._admit_held_calls()
         pinged, self.tick_due_s = table.start_pings(awaited, now_s), math.inf
         self._request_tick(min([due_s, *map(self._get_review_time, reviewed)]), now_s)
         return pinged
@@ -252,8 +252,8 @@ class CallScheduler:
             call.deadline_s,
         )
 
-    def _admit_held_calls(self, now_s: float) -> None:
-        for call in self.window.pop_admitted(now_s):
+    def _admit_held_calls(self) -> None:
+        for call in self.window.pop_admitted():
             call.attempts, call.cause, call.refusal = [], Cause.NONE, TIMED_OUT
             self._admit_call(call)
 

@@ -14,8 +14,7 @@ from fedanswer.common.fair_queue import FairQueue
 DEADLINE_S = 2.8
 MIN_WINDOW_SIZE, MAX_WINDOW_SIZE = 2, 512
 BACKOFF_S = 0.25  # After `overloaded`, the window can be below its minimum, and even closed.
-# Bulk calls in flight grow from the minimum while their answers are prompt, and otherwise shrink.
-MIN_BULK_SLOTS, MAX_BULK_SLOTS, TARGET_BULK_DELAY_S = 64, 384, 0.6
+MAX_BULK_SLOTS = 384
 SLOTS_PER_ANSWER = 0.25  # In overload, also the number of the service's refusals for each answer.
 MAX_PREPARING_COST = 16  # Parsing competes with the calls in flight for the event loop.
 MAX_HOLD_S, OVERLOAD_HOLD_S = DEADLINE_S / 2, 0.5
@@ -41,7 +40,6 @@ class WindowEntry:
     is_light: bool = False  # It is infrequent, and has priority.
     called_at_s: float = 0.0
     held_until_s: float = 0.0
-    admitted_at_s: float = 0.0
     is_in_backlog: bool = False  # Only an entry of a program's backlog outlasts an overload.
     max_excess_count: float = -math.inf
 
@@ -62,7 +60,6 @@ class CallWindow(Generic[E]):
         self._used_slots = self._used_bulk_slots = 0.0
         self._preparing: dict[E, int] = {}  # Admitted after a wait or to a thread, with costs.
         self._size: float = MAX_WINDOW_SIZE
-        self._bulk_size = MIN_BULK_SLOTS
         self._drained_at_s: dict[str, float] = {}  # Leaky buckets. That of all has the key "".
         self._excess_count = 0  # Of the undeclared calls that are pending or were shed.
         self._pending_counts: Counter[str] = Counter()  # Of undeclared calls, by investigator.
@@ -107,7 +104,6 @@ class CallWindow(Generic[E]):
                 self._unmeasured.append(entry)
         is_queued = self._held[0] or self._held[entry.is_bulk]
         if entry.is_light or (not is_queued and self._has_slot(entry.is_bulk)):
-            entry.admitted_at_s = now_s
             return self._set_admitted(entry, True)
         self._hold_entry(entry)
         return False
@@ -131,9 +127,9 @@ class CallWindow(Generic[E]):
                 del self._pending_counts[entry.investigator]
         if is_answered:
             self._answered_at_s = now_s
-            self._size = min(self._size + SLOTS_PER_ANSWER, MAX_WINDOW_SIZE)
-            if entry.is_bulk:
-                self._resize_bulk_window(entry, now_s)
+            is_overloaded = now_s < self._refused_at_s + DEADLINE_S
+            step = SLOTS_PER_ANSWER if is_overloaded else 1  # Then it doubles in each round trip.
+            self._size = min(self._size + step, MAX_WINDOW_SIZE)
         if is_shed and not entry.is_bulk:
             self._shed_at_s = now_s
         elif not entry.is_bulk:
@@ -168,12 +164,11 @@ class CallWindow(Generic[E]):
         is_eligible = entry.is_in_backlog or not is_overloaded  # Or it only awaits the parser.
         return is_eligible and stall_s < DEADLINE_S and not self.is_outgrown(entry)
 
-    def pop_admitted(self, now_s: float) -> Iterator[E]:
+    def pop_admitted(self) -> Iterator[E]:
         """Yield the held entries that now have a slot."""
         for is_bulk, held in enumerate(self._held):
             while held and self._has_slot(bool(is_bulk)):
                 self._set_admitted(entry := held.pop_next(), True)
-                entry.admitted_at_s = now_s
                 self._expiring.pop(entry, None)
                 self.set_preparing(entry, True)
                 yield entry
@@ -224,12 +219,6 @@ class CallWindow(Generic[E]):
         for name in [name for name, (joined_at_s, _) in backlogs.items() if joined_at_s < oldest_s]:
             del backlogs[name]
 
-    def _resize_bulk_window(self, answered: E, now_s: float) -> None:
-        """As in LEDBAT, bulk calls yield before they fill queues in which others would expire."""
-        is_prompt = answered.waits_for_all or now_s < answered.admitted_at_s + TARGET_BULK_DELAY_S
-        step = 1 if is_prompt and 2 * self._used_bulk_slots > self._bulk_size else -1
-        self._bulk_size = min(max(self._bulk_size + step, MIN_BULK_SLOTS), MAX_BULK_SLOTS)
-
     def _is_bulk_backlog_full(self, investigator: str, now_s: float) -> bool:
         held = self._held[1]
         is_large = held.get_cost(investigator) > MAX_DELAYED_BULK_COST
@@ -248,8 +237,6 @@ class CallWindow(Generic[E]):
         return is_admitted
 
     def _has_slot(self, is_bulk: bool) -> bool:
-        if is_bulk and self._used_bulk_slots >= self._bulk_size:
-            return False
         size = min(self._size, MAX_BULK_SLOTS) if is_bulk else self._size
         return self._used_slots < size and sum(self._preparing.values()) < MAX_PREPARING_COST
 
