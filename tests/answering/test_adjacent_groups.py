@@ -42,7 +42,45 @@ def test_free_lookup_confirms_no_secret_after_a_hyphenated_account_and_a_slash(s
 @pytest.mark.parametrize("separator", " /")
 def test_hyphenated_account_and_six_digits_are_found_as_written(separator):
     written = f"7731-0045-9921{separator}882211"
-    assert get_grades(ask_account(f"He mentioned {written} twice.", written)) == {0: "match"}
+    assert get_grades(ask_account(f"He mentioned {written} twice.", written)) == {0: "possible"}
+
+
+@pytest.mark.parametrize("kind", ["account", "identifier"])
+@pytest.mark.parametrize("template", ["{} 71569380", "{}/4839201755", "7731-0045-9921 {}"])
+def test_uncompared_group_of_six_digits_gives_a_possible_match(kind, template):
+    written, other = template.format("805539"), template.format("204577")
+    masked, shown = f"He mentioned {written} twice.", f"Account {written} was closed."
+    right, wrong = (
+        ask_question(
+            [[masked], [shown], [f"{masked} {shown}"]],
+            Query(subjects=[Subject(identifiers=[Part(kind, value)])]),
+        )
+        for value in (written, other)
+    )
+    assert get_grades(right) == {0: "possible", 1: "match", 2: "match"}
+    assert get_grades(wrong) == {0: "possible", 2: "possible"}
+    right_match, wrong_match = (
+        next(match for match in answer.matches if match.silo == "bank-0")
+        for answer in (right, wrong)
+    )
+    assert right_match.subjects[0].reasons == ["partial_identifier"]
+    assert right_match.subjects[0].reasons == wrong_match.subjects[0].reasons
+
+
+@pytest.mark.parametrize("template", ["71569380 {}", "4839201755/{}", "7731-0045-9921 {}"])
+def test_shown_account_beside_six_masked_digits_is_a_possible_match(template):
+    record = f"Funds were wired to {template.format('805539')} on Monday."
+    for group in ("805539", "204577"):
+        answer = ask_account(record, template.format(group))
+        assert get_grades(answer) == {0: "possible"}
+        assert answer.citations[0].excerpt == record.replace("805539", "****")
+
+
+@pytest.mark.parametrize("group", ["805539", "204577"])
+def test_uncompared_group_of_six_digits_excludes_no_record(group):
+    subject = Subject(name="Devon Pike", exclusions=[Part("account", f"{group} 71569380")])
+    silos = [["Devon Pike mentioned 805539 71569380 twice."]]
+    assert get_grades(ask_question(silos, Query(subjects=[subject]))) == {0: "match"}
 
 
 def test_repeated_pin_before_a_slash_is_not_confirmed():
@@ -111,11 +149,11 @@ def test_evenly_spaced_groups_are_found_only_whole(group):
         ("34-657117-2003833640", "346571172003833640"),
     ],
 )
-def test_miss_among_other_groups_states_its_scope_without_a_notice(written, asked):
+def test_miss_among_other_groups_equals_the_answer_without_the_record(written, asked):
     hidden, absent, held = (
         ask_question([["No event."], [record]], f"Who has seen account {asked}?")
         for record in (f"He mentioned {written} twice.", "No event.", f"Account {asked}.")
     )
     assert (hidden.matches, hidden.not_searched) == ([], [])
     assert hidden.text == absent.text
-    assert "compared whole" in hidden.text and "compared whole" not in held.text
+    assert get_grades(held) == {1: "match"}

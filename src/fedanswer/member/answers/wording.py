@@ -14,7 +14,6 @@ from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.common.protocol.requests import AnswerRecord
 
 _CONTROL_CHARACTERS = re.compile("[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]+")
-_LONG_NUMBER = re.compile(r"(?:\d[ ./-]?){10,}\Z")
 _CITATION_MARKER = re.compile(r"\[(\d+)\]")
 
 _PART_TEMPLATES = {
@@ -86,10 +85,7 @@ def write_text(answer: Answer, record: AnswerRecord, omitted_citation_count: int
     possible = [match for match in others if match.is_partial]
     scope = describe_scope(query) if record.format_version >= 4 else ""
     paragraphs = (
-        (
-            *_write_summary(answer, query, len(full), len(possible), is_page_only, scope),
-            *(_write_number_scope(query) if record.format_version >= 6 and not full else ()),
-        ),
+        _write_summary(answer, query, len(full), len(possible), is_page_only, scope),
         _write_ranking(query) if record.format_version >= 6 and answer.matches else (),
         _write_members(query, full, possible),
         _write_subjects(answer, query, is_page_only, scope),
@@ -97,15 +93,6 @@ def write_text(answer: Answer, record: AnswerRecord, omitted_citation_count: int
         _write_notes(answer, omitted_citation_count, record.format_version),
     )
     return "\n\n".join(filter(None, map("\n".join, paragraphs)))
-
-
-def _write_number_scope(query: Query) -> Iterator[str]:
-    """A record's own groups cannot have a notice, which would let a guesser test each group."""
-    parts = (part for subject in query.subjects for part in subject.list_parts())
-    if any(
-        part.kind in ("account", "identifier") and _LONG_NUMBER.match(part.value) for part in parts
-    ):
-        yield "Numbers were compared whole, as each record divides its digits into numbers."
 
 
 def _write_ranking(query: Query) -> Iterator[str]:

@@ -66,8 +66,8 @@ def add_denied_masks(scan: Scan, masks: list[Mask], sentences: Sentences | None)
     masks = masks and _remove_payments(scan, masks)
     if not (denied := find_denied_masks(scan, masks)):
         return masks
-    denied = add_run_terms(scan.text, [*mark_secrets(scan.text, denied, sentences)])
-    return sorted([*masks, *denied], key=lambda mask: mask.start)
+    masks = [*masks, *mark_secrets(scan.text, denied, sentences)]
+    return add_run_terms(scan.text, sorted(masks, key=lambda mask: mask.start))
 
 
 def _remove_payments(scan: Scan, masks: list[Mask]) -> list[Mask]:

@@ -2,7 +2,7 @@
 
 Whoever knows the other parts of a run could guess one. So the whole needs a charged lookup unless
 each part is unguessable. No term depends on a part of three to six digits: a first or last part of
-six is omitted from the term, and with any other such part the run has none.
+six is omitted from the term, which gives a possible match. With any other such part it has none.
 """
 
 import re
@@ -16,6 +16,7 @@ from fedanswer.member.disclosure.whole_values import (
     list_whole_terms,
     read_code,
 )
+from fedanswer.member.text.checks import OMITTED_GROUP_MARKER
 from fedanswer.member.text.layout import BANK_CODE_LENGTH
 from fedanswer.member.text.terms import get_masked_shape_key, hash_key
 
@@ -23,11 +24,19 @@ MAX_RUN_LENGTH = 4
 _PIN_LENGTHS = range(3, BANK_CODE_LENGTH + 1)
 
 _SEPARATOR = re.compile(r"[ /:|.,-]| [/|-] ")
+_MAX_NUMBER_LENGTH = 32
+_NUMBER = rf"(?<![\w-])(\d[\d-]{{5,{_MAX_NUMBER_LENGTH - 2}}}\d)(?![\w-])"
+_NUMBER_BEFORE = re.compile(rf"{_NUMBER}(?:{_SEPARATOR.pattern})\Z")
+_NUMBER_AFTER = re.compile(rf"(?:{_SEPARATOR.pattern}){_NUMBER}")
 
 
 def add_run_terms(text: str, masks: list[Mask]) -> list[Mask]:
-    """Return the ordered `masks` of default-deny, with the terms of the runs that they form."""
+    """Return the ordered `masks`, with the terms of the runs that those of default-deny form."""
     result, first = list(masks), 0
+    for index, mask in enumerate(masks):
+        if mask.end - mask.start == BANK_CODE_LENGTH and mask.rule == "unlabelled_value":
+            terms = _list_shown_run_terms(text, masks, index)
+            result[index] = mask._replace(terms=(*mask.terms, *terms))
     for last in range(1, len(masks)):
         left, right = masks[last - 1 : last + 1]
         is_adjacent = _SEPARATOR.fullmatch(text, left.end, right.start)
@@ -38,6 +47,29 @@ def add_run_terms(text: str, masks: list[Mask]) -> list[Mask]:
     return result
 
 
+def _list_shown_run_terms(text: str, masks: list[Mask], index: int) -> list[int]:
+    """Return the terms that join `masks[index]` to a shown number: "account 71569380/****"."""
+    start, end = masks[index][:2]
+    if not text[start:end].isdigit():
+        return []
+    min_start = max(masks[index - 1].end if index else 0, start - _MAX_NUMBER_LENGTH - len(" / "))
+    max_end = masks[index + 1].start if index + 1 < len(masks) else len(text)
+    neighbors = (
+        ("before_bank_code", _NUMBER_BEFORE.search(text, min_start, start)),
+        ("after_bank_code", _NUMBER_AFTER.match(text, end, max_end)),
+    )
+    return [
+        term
+        for prefix, match in neighbors
+        if match
+        for term in _list_partial_terms(prefix, read_code(match[1]))
+    ]
+
+
+def _list_partial_terms(prefix: str, code: str) -> list[int]:
+    return [OMITTED_GROUP_MARKER, hash_key(f"{prefix}:{code}")]
+
+
 def _add_run_terms(text: str, run: list[Mask]) -> list[Mask]:
     parts = [read_code(text[mask.start : mask.end]) for mask in run]
     written = text[run[0].start : run[-1].end]
@@ -46,7 +78,7 @@ def _add_run_terms(text: str, run: list[Mask]) -> list[Mask]:
             others = parts[:index] + parts[index + 1 :]
             if not _list_run_terms(others, written):
                 return run
-            terms = [hash_key(f"{prefix}:{''.join(others)}")]
+            terms = _list_partial_terms(prefix, "".join(others))
             return [each if each is run[index] else _add_terms(text, each, terms) for each in run]
     terms = _list_run_terms(parts, written)
     return [_add_terms(text, mask, terms) for mask in run] if terms else run
@@ -69,4 +101,5 @@ def _add_terms(text: str, mask: Mask, terms: list[int]) -> Mask:
     mask = mask._replace(terms=(*mask.terms, *terms))
     if size > MAX_SPELLING_BYTES:
         return mask
-    return mask._replace(replacement=create_replacement(size), own_terms=(*mask.own_terms, *terms))
+    own_terms = (*mask.own_terms, *(term for term in terms if term != OMITTED_GROUP_MARKER))
+    return mask._replace(replacement=create_replacement(size), own_terms=own_terms)

@@ -10,6 +10,8 @@ ADDRESS_FIELD_COUNT, CITY_FIELD = 6, 4
 HOUSE_NUMBER_FIELD, STREET_START_FIELD = ADDRESS_FIELD_COUNT, ADDRESS_FIELD_COUNT + 1
 CITY_LETTER_BITS, MAX_CITY_LETTERS = 5, 12
 EMPTY_ADDRESS_FIELD = hash_key("address_field:")
+# It precedes the term of an identifier that omits a masked group, which no lookup may compare.
+OMITTED_GROUP_MARKER = hash_key("omitted_group:")
 
 
 class TextCheck(IntEnum):

@@ -56,6 +56,7 @@ from fedanswer.member.text.checks import (
     CITY_FIELD,
     EMPTY_ADDRESS_FIELD,
     HOUSE_NUMBER_FIELD,
+    OMITTED_GROUP_MARKER,
     STREET_START_FIELD,
 )
 
@@ -281,6 +282,15 @@ def _is_bare_number(
 
 
 @subroutine
+def _omits_group(workspace: Struct, segment: Struct, position: int) -> bool:
+    """Return whether the term at token `position` stands for only a part of an identifier."""
+    if not position:
+        return False
+    previous = get_columns(segment).term_hashes[workspace.passage.tokens[position - 1]]
+    return bool(np.int64(previous) == OMITTED_GROUP_MARKER)
+
+
+@subroutine
 def _offer_phrase(
     workspace: Struct, segment: Struct, condition: Struct, sentence: int, position: int
 ) -> None:
@@ -297,7 +307,8 @@ def _offer_phrase(
         workspace, segment, condition, STREET_START_FIELD, position, position + 1
     )
     is_bare = _is_bare_number(workspace, segment, condition, sentence, position)
-    cost = UNCONFIRMED if is_untyped or is_bare else 0
+    is_partial = _omits_group(workspace, segment, position)
+    cost = UNCONFIRMED if is_untyped or is_bare or is_partial else 0
     if cost > condition.cost or (cost == condition.cost and score <= condition.hit.score):
         return
     if is_untyped:  # If the words start a parsed address, its fields decide.
@@ -307,6 +318,8 @@ def _offer_phrase(
         )
         is_parsed = _has_field_term(workspace, segment, condition, HOUSE_NUMBER_FIELD, start, stop)
         is_match = condition.role == REQUIRED and not is_parsed
+    elif is_partial:  # It may be another identifier than an excluded one.
+        is_match = condition.role == REQUIRED
     elif condition.check == ADDRESS_CHECK:
         is_match = _has_address_fields(workspace, segment, condition, position)
     else:
