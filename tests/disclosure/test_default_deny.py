@@ -50,9 +50,12 @@ def test_secret_in_any_wording_is_masked(wording, secret):
 @pytest.mark.parametrize("number", ["7316", "731644"])
 def test_short_number_is_never_confirmed(wording, number):
     text = wording.format(number)
-    guesses = [number, f"000000{number}", f"GATE {number}", f"48392017{number}", f"with {number}"]
+    guesses = [number, f"000000{number}", f"GATE {number}", f"with {number}"]
     for kind in ("identifier", "account", "phone", "amount", "last_four", "prefix", "phrase"):
         assert not any(is_match(kind, guess, text) for guess in guesses), kind
+        # Any six digits beside the account are a possible match.
+        expected = len(number) == 6 and is_match(kind, "48392017205577", text)
+        assert is_match(kind, f"48392017{number}", text) == expected, kind
 
 
 @pytest.mark.parametrize(
@@ -390,6 +393,30 @@ def test_number_without_a_word_for_money_is_masked(secret):
 )
 def test_shape_without_a_label_is_masked_whatever_the_sentence(wording, secret):
     assert get_digits(disclose_text(wording.format(secret)).text) == ""
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        *["YK55D3LE3PDUCLU2", "DE33L37FV5SQ4D7YZ5TR2C", "HW13 CAW6 YD1X Q1RH"],
+        *["17b79c758e6cb69494917941f551a25b", "TgezNhzZkS37jNVsLfknvL5fjE41PyNdAb"],
+    ],
+)
+def test_random_key_with_the_shape_of_an_iban_or_a_wallet_is_masked(key):
+    text = f"What gets him past the screen is {key} these days."
+    assert get_digits(disclose_text(text).text) == ""
+    assert is_match("identifier", key, text)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        *["GB29NWBK60161331926819", "GB28 NWBK 6016 1331 9268 19", "BE68 5390 0754 7034 EUR"],
+        *["1A1zP1eP5QGefi2DMPTfTL5SLmv7DivfNa", "TR7NHqjeKQxGTCi8q8ZY4pL8otSzgjLj6t"],
+    ],
+)
+def test_iban_or_wallet_needs_no_label(value):
+    assert value in disclose_text(f"He mentioned {value} twice.").text
 
 
 @pytest.mark.parametrize(

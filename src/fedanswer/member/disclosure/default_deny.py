@@ -132,7 +132,7 @@ def _find_url_masks(scan: Scan) -> Iterator[Mask]:
             value = text[start:end]
             if is_unguessable(read_code(value)) and not (
                 any(each.kind in ("url", "ip") for each in find_values(value))
-                or shareable.EVIDENT_VALUE.fullmatch(value)
+                or ((evident := shareable.match_evident_value(value, 0)) and evident[0] == value)
                 or shareable.find_labelled_kind(text, start - (text[start - 1] == "/"), value)
             ):
                 mask, terms = create_denied_mask(text, start, end, value, []), url.terms[:1]
@@ -228,7 +228,7 @@ class _Finder:
                     offset = len(text)
                     break
                 first, offset = match.span()
-                evident = shareable.EVIDENT_VALUE.match(text, first)
+                evident = shareable.match_evident_value(text, first)
                 if evident and evident.end() >= offset and not self._is_last_group(evident, tokens):
                     offset = evident.end()
                 elif (written := match[0]).isdigit():

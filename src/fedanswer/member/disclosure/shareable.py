@@ -4,6 +4,7 @@ import re
 from functools import cache, lru_cache
 from typing import Literal, cast
 
+from fedanswer.member.disclosure.checked_codes import has_iban_format, has_wallet_checksum
 from fedanswer.member.disclosure.organization_names import has_organization_suffix, list_name_starts
 from fedanswer.member.disclosure.quantities import UNITS, is_count
 from fedanswer.member.disclosure.sentences import get_sentence_sides
@@ -50,12 +51,12 @@ _TIMES = (
 )
 # An IBAN, a range of amounts, a VIN, a statute, a postal code, a truncated card or a wallet.
 _CODES = (
-    r"[A-Z]{2}\d\d(?:[A-Z\d]{11,30}|(?: [A-Z\d]{4}){2,7}(?: [A-Z\d]{1,3})?)"
+    r"(?P<iban>(?a:[A-Z]{2}\d\d(?:[A-Z\d]{11,30}|(?: [A-Z\d]{4}){2,7}(?: [A-Z\d]{1,3})?)))"
     r"|\d{1,3}(?:,\d{3})+-\d{1,3}(?:,\d{3})+|(?=\w{0,9}[A-Z])[1-5J-W][A-HJ-NPR-Z\d]{10}\d{6}"
     r"|314 ?\(?[AaBb]\)?|[A-Z]{1,2}\d[A-Z\d]? \d[A-Z]{2}|[A-Z]\d[A-Z] \d[A-Z]\d"
     r"|[2-6]\d{3,7}[Xx]{4,9}\d{4}"
     r"|(?i:(?:bc1|ltc1)[a-z\d]{20,90})|0x[\dA-Fa-f]{40}"
-    r"|[T13L][A-HJ-NP-Za-km-z\d]{25,34}(?<!\d{8})"
+    r"|(?P<wallet>[T13L][A-HJ-NP-Za-km-z1-9]{25,34})"
 )
 _QUANTITIES = (
     r"(?i:\d\d?(?:st|nd|rd|th|x|[ap]m?|[hdmfs]|yo|y/o)(?:-\d\d?(?:st|nd|rd|th|[ap]m?))?"
@@ -67,7 +68,7 @@ _TERMS = (
 )
 # These need no label. The scanner reads whole dates, amounts and internet addresses.
 # Each lookahead only spares most tokens the alternatives of its group.
-EVIDENT_VALUE = re.compile(
+_EVIDENT_VALUE = re.compile(
     rf"(?:(?=[\d\s().-]{{7}})(?:{_PHONES})|(?=..[: -]..[: -])(?:{_MAC_ADDRESSES})"
     rf"|(?=..?/){_SLASHED_DATES}|{_OTHER_DATES}|(?=.{{1,3}}:){_TIMES}"
     rf"|(?=\D|314|\d{{1,3}},|\w{{12}})(?:{_CODES})|(?=\d{{1,3}}\D){_QUANTITIES}"
@@ -187,6 +188,14 @@ def _index_labels() -> dict[str, list[str]]:
 def has_shape(kind: str, value: str) -> bool:
     """Return whether `value`, as written or as the digits that are dictated, fits `kind`."""
     return _SHAPES[kind].fullmatch(value) is not None
+
+
+def match_evident_value(text: str, start: int) -> re.Match[str] | None:
+    """Return the value at offset `start` that needs no label, or None."""
+    match = _EVIDENT_VALUE.match(text, start)
+    while match and match["iban"] and not has_iban_format(match[0]):  # A word may follow it.
+        match = _EVIDENT_VALUE.match(text, start, max(text.rfind(" ", start, match.end()), start))
+    return None if match and match["wallet"] and not has_wallet_checksum(match[0]) else match
 
 
 def is_field_name(text: str, start: int, end: int) -> bool:

@@ -26,6 +26,7 @@ _CONVERSION_MODULES = (
     "member/importers/*.py",
     "member/ingest/changes.py",
     "member/labels/*.py",
+    "member/labels/*.toml",
 )
 
 
