@@ -78,3 +78,25 @@ Roots and leaves are now separate processes, slow silos cause no resends, second
 
 The machines wait for each other's bursts, and a shorter tick trades those for more frames, whose cost only these machines show. **Which tick gives the lowest p99, and do starved silos now catch up within 3 s?**
 The instrumented build changes its tick every 20 s by the wall clock, so that all variants meet the same machines and one burst each time. Five stores replace three, since a save then survives two stalled machines.
+
+## The fifth run
+
+Commit `c8f1cd88`, 150 s at 1,000 queries/s without events. **It collapsed at the first burst and did not recover:** p50 was 2.0 s, 14% of the calls failed, and 4% were complete within 3 s. A cold start then took 26 s.
+
+| Roots' tick, ms; phases | p50 between bursts, ms, in each of its windows | In bursts |
+|---|---|---|
+| 100; 1 | 1,145; 836 | 2,875; 909 |
+| 100; 2 | 458 (before the collapse); 1,200; 2,255 | 2,817 |
+| 62; 1 | 1,412; 1,247 | 735 (the first); 2,676 |
+| 71; 2 | 1,741; 1,725 | 2,247; 2,822 |
+
+So the question about the tick has no clean answer: each window inherited the backlog of the one before. Rotating variants within one run was a mistake, since overload outlasts its cause.
+The hosts were also far noisier than before. The median silo machine had 12% steal, and one of the operator's had 47% throughout.
+
+It did find a hard case. Roots made 481,629 resends for 35,093 batches, each for a few silos, and recomputed their routes all the time. Silos got twice the frames that the ticks need, but only 1.2 times the queries.
+Bulk lookups were held by their clients for up to 60 s, while investigators' questions took 0.9 s at p50.
+
+## The question for the sixth run
+
+Resends now have a bound, and the tick is 100 ms again. **On machines that the operator has to itself, does the release meet the target, under all six events?**
+The cluster has five spare machines. A short CPU load measures each machine's steal, the operator gets the quietest twelve, and the five noisiest are dropped. The build has no sampler.
