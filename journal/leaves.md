@@ -139,13 +139,32 @@ Each root decided alone, by its own delayed clock, which leaves and links had fa
 |---|---|---|
 | A process's job | Both | Above 256 members, 40% of each replica's are only leaves. It is only a routing hint, so either kind can still do the other's work. |
 | A slow leaf | Each root avoided up to half of the leaves | Roots vote in their pings, and the leaf publishes the result. One in eight is avoided at most. |
-| A silent silo | 0.3 s after the root's send | 0.8 s without any response at its leaf, which tells all roots |
+| A silent silo | 0.3 s after the root's send | 15 ticks without any response at its leaf, which tells all roots |
 | A broken link | A timeout after the silo's confirmation | The leaf must also have answered two later pings, so it has read its sockets |
 | Roots that differ in a silo | A batch and its reports for each set of silos | One batch, and one report for each root |
 | A slow silo's replies | A report every 0.1 s for each of 25 open batches | Roots say which batches are still urgent. The others get one more report, and those share a frame. |
 
 Together these carried 1,000 queries/s [on separate machines](national-runs.md), with 2 refusals in 114,858 and a p99 of 545 to 756 ms at a root's or leaf's pause or death. They were not run apart there.
-Resends fell to 1,624 for 26,023 batches, which includes those four faults and a provider's outage. A noisier run had 3,362 for 10,783; their cause was not traced.
+Resends fell to 1,624 for 26,023 batches, which includes those four faults and a provider's outage. The next run had 481,629 for 35,093, and collapsed, with several machines at 50% steal.
+
+A starved silo confirms a challenge on its idle link while its batches are stuck. Each such verdict resent all 25 open batches, at every root and at another time. So the ordering of pings was not enough:
+it proves that the leaf has read its sockets, and not that the silo has. Above 256 members these rules were added, together.
+
+| Rule | Cost |
+|---|---|
+| Silence for 1.5 s, a confirmation within 0.3 s, and 1 s more | With the next rule, a broken link takes up to 5 s to replace |
+| All roots decide at the same time, every 2 s | |
+| An answered batch is not resent for a link | If the link is broken, its second answer also misses that silo |
+| One of 12 or more leaves gets 0.7 s, and is then avoided for 10 s | A paused leaf is replaced 0.5 s later |
+
+In the replay, with 3 leaves, 6 roots and 120 queries/s, a tenth of the silos were made to hold their batches for 1 to 4 s and to confirm within 0.8 s. One run of each:
+
+| | Resends | Verdicts on links | Reports | A root's CPU | A leaf's |
+|---|---|---|---|---|---|
+| Before | 79,365 | 22,769 | 715,572 | 30% | 63% |
+| After | 111 | 1,210 | 87,337 | 17% | 43% |
+
+With 2 of 12 leaves stopped half of the time, for 50 to 450 ms, nothing was resent, every answer was complete, and the worst 5 s had a p99 of 450 ms at 100 queries/s.
 
 Removing the root's own challenges was a mistake: a root whose silos had let its last batch expire stayed stalled for good. An idle root now challenges them.
 
@@ -168,19 +187,21 @@ The leaf now marks those rows in one shared report. With such roots in the bench
 
 ## Phases
 
-In that run the machines were half idle, and still a root's first reply took 154 ms over a round trip of 40. One tick made every stage a burst, and 13% of the sections missed their leaf's tick, which cost them 100 ms.
+In the run that carried 1,000 queries/s, the machines were half idle, and still a root's first reply took 154 ms over a round trip of 40. One tick made every stage a burst, and 13% of the sections missed their leaf's tick, which cost them 100 ms.
 
 | Option | Bursts | A late section | Cost |
 |---|---|---|---|
 | A phase for each leaf | Smaller | 100 ms | Every query waits for the last leaf, so for a whole tick more |
 | Ticks of 50 ms | Half | 50 ms | Twice the sections and reports, and roots were already 60% busy |
-| **Two phases of roots, and leaves that send in both** | Half | 50 ms | Twice the frames with silos. A leaf took 34, 38 and 40 ms, against 23, 28 and 31. |
+| Two phases of roots, and leaves that send in both | Half | 50 ms | Twice the frames with silos. A leaf took 34, 38 and 40 ms, against 23, 28 and 31. |
 
-A root also sends from the tick's timer itself, and ahead of a composition that starts within 20 ms of it. One machine cannot show these gains, since its sockets have no limit of bandwidth.
+Two phases were built, in commit `98bd8d19`, and **deleted**. On separate machines neither they nor shorter ticks beat one phase of 100 ms. That run collapsed from resends, so it did not show their gain on quiet machines.
+
+A root still sends from the tick's timer itself, and ahead of a composition that starts within 20 ms of it. That was not measured apart.
 
 ## What remains
 
-- In a profile of a leaf with one phase, the kernel took 20%, copies and allocation 18%, the cipher 9% and the interpreter 42%, spread over about 20 calls for each frame. So it is within about twice the cost of its sockets, cipher and copies.
+- In a profile of a leaf, the kernel took 20%, copies and allocation 18%, the cipher 9% and the interpreter 42%, spread over about 20 calls for each frame. So it is within about twice the cost of its sockets, cipher and copies.
 - A root stores each report into scattered rows of a table that has left the cache, which is a fifth of its time without composition.
 - Up to 256 members, the logic of a tick takes 1.5 to 1.9 ms, where it took 1.4 to 1.6 (`leaf_costs 120 3 3`).
 - A starved leaf of a small roster delays all calls for about a second, until three late pings and the vote replace it.
