@@ -39,7 +39,7 @@ from tests.consortium import MemoryConsortium
 
 def create_query(exclude_silos=(), timeout_s=120, member="bank-0", query=None, **options):
     ask = Ask(query or Query(pattern="mule"), exclude_silos=frozenset(exclude_silos), **options)
-    return AdmittedQuery(member, "alice", 1, 0, time.monotonic() + timeout_s, None, ask)
+    return AdmittedQuery(member, "alice", 1, 0, time.monotonic() + timeout_s, None, ask, 0)
 
 
 def list_outcomes(batch, query_index=-1):

@@ -18,7 +18,7 @@ from tests.aggregator.national_model import Scenario, get_percentile_s, run_scen
 def create_query(member="bank-0", investigator="alice", query=None, deadline_s=2.5, **options):
     ask = Ask(query or Query(pattern="mule account"), **options)
     cost = compute_cost(ask, 3000)
-    return AdmittedQuery(member, investigator, cost, 0, deadline_s, None, ask)
+    return AdmittedQuery(member, investigator, cost, 0, deadline_s, None, ask, 0)
 
 
 def test_service_is_shared_by_cost_between_members_and_then_investigators():

@@ -17,7 +17,7 @@ from fedanswer.common.protocol.requests import SESSION_HEADER_BYTES, AnswerRecor
 from fedanswer.common.protocol.supplements import join_records, read_supplement
 from fedanswer.common.replication.messages import Acknowledgment
 from fedanswer.common.replication.writer import Writer
-from fedanswer.enclave.aggregator import completion
+from fedanswer.enclave.aggregator import completion, fences
 from fedanswer.enclave.aggregator.archive import fetch_record
 from fedanswer.enclave.aggregator.completion import Completer
 from fedanswer.enclave.aggregator.fences import FenceReader
@@ -71,7 +71,7 @@ class Service(Harness):
 
     def send_question(self, *silos):
         query = create_query()
-        query.responder = mock.Mock()
+        query.responder, query.append_count = mock.Mock(), self.completer.fences.append_count
         query.responder.host_request.payload = bytes(SESSION_HEADER_BYTES + 1024)
         self.send_replies(batch := self.send_batch(query), *silos)
         return batch
@@ -114,10 +114,21 @@ async def test_second_answer_omits_a_contributor_whose_reply_is_rejected(member_
 async def test_late_first_answer_omits_a_silo_that_was_superseded_during_its_wait():
     service = Service()
     batch = service.send_question(0, 1)
-    await service.completer._fences.wait_for_fences(time.monotonic())
+    await service.completer.fences.wait_for_fences(0)
     service.store.new_fences["bank-1"] = Boot(2, bytes(32))
     result = (await service.complete_batch(batch)).result
     assert (result.code, result.silos) == ("quorum_not_met", ["bank-1", "bank-2"])
+
+
+async def test_clock_that_is_set_back_does_not_hide_a_takeover(monkeypatch):
+    service = Service()
+    service.chain.policies = [replace(service.chain.current, grace_period_ms=60_000)]
+    monkeypatch.setattr(fences, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 100))
+    await service.save_first(0, 1, 2)
+    monkeypatch.setattr(fences, "time", time)
+    service.store.new_fences["bank-1"] = Boot(2, bytes(32))
+    answer = await service.save_first(0, 1, 2)
+    assert list_outcomes(answer.saved)[1] == Outcome.SUPERSEDED
 
 
 @pytest.mark.parametrize("change", ["removed", "suspended", "new_key", "superseded", "top_k"])
@@ -226,8 +237,9 @@ async def test_only_a_first_answers_slow_save_holds_new_queries(is_second):
 
 @pytest.mark.parametrize("is_finished", [False, True])
 @pytest.mark.parametrize(("is_save_later", "expected_read_count"), [(True, 0), (False, 1)])
+@pytest.mark.parametrize("is_by_time", [False, True])
 async def test_only_a_later_save_replaces_a_fence_read(
-    is_finished, is_save_later, expected_read_count
+    is_finished, is_save_later, expected_read_count, is_by_time
 ):
     reader, earlier_s = FenceReader(store := MemoryStore()), time.monotonic()
     save = asyncio.create_task(reader.run_append(asyncio.sleep(0.01)))
@@ -235,7 +247,8 @@ async def test_only_a_later_save_replaces_a_fence_read(
     since_s = earlier_s if is_save_later else time.monotonic() + 1e-9
     if is_finished:
         await save
-    await reader.wait_for_fences(since_s)
+    append_count = 0 if is_save_later or is_by_time else reader.append_count
+    await reader.wait_for_fences(append_count, since_s if is_by_time else earlier_s)
     assert (store.read_count, save.done() or not is_save_later) == (expected_read_count, True)
     await save
 
@@ -245,9 +258,9 @@ async def test_failed_save_is_no_fence_read():
         await asyncio.sleep(0)
         raise RefusalError("unavailable", "")
 
-    reader, since_s = FenceReader(store := MemoryStore()), time.monotonic()
-    calls = reader.run_append(fail_save()), reader.wait_for_fences(since_s)
+    reader = FenceReader(store := MemoryStore())
+    calls = reader.run_append(fail_save()), reader.wait_for_fences(0)
     errors = await asyncio.gather(*calls, return_exceptions=True)
     assert list(map(type, errors)) == [RefusalError] * 2
-    await reader.wait_for_fences(since_s)
+    await reader.wait_for_fences(0)
     assert store.read_count == 1

@@ -9,7 +9,7 @@ from benchmarks.reply_records import create_table
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import FanoutKind
 from fedanswer.common.protocol.findings import decompress_details
-from fedanswer.common.protocol.grades import Grade
+from fedanswer.common.protocol.grades import Grade, PassageKind
 from fedanswer.common.protocol.plans import create_plan
 from fedanswer.common.protocol.query import Query, Subject
 from fedanswer.common.protocol.replies import PlanBatch, ReplyTable
@@ -39,11 +39,15 @@ def create_holders(silos, spelling="O. Varnikova"):
         replies.add_subject(silo, 0, grade, spelling=spelling, count=1 + silo % 3)
         for month in sorted(generator.integers(1, 99, 1 + silo % 3), reverse=True):
             replies.add_passage(silo, [0], f"Record {month} of silo {silo}.", month)
+    return replies.batch, create_compact_table(replies)
+
+
+def create_compact_table(replies):
     full = create_table(replies.batch, replies.records)
     table = ReplyTable(full.size_classes, full.top_k, np.arange(SILO_COUNT) < FULL_COUNT)
     table.cells[:] = full.cells
     table.cells[:, 0] = Outcome.CONTRIBUTED
-    return replies.batch, table
+    return table
 
 
 def pass_through_leaves(table, start, stop, requested=(), seed=0):
@@ -77,6 +81,20 @@ def test_findings_equal_the_flat_ones_however_silos_are_divided(step, requested)
         assert compose_table([NAME], plans, received, requested) == expected
         assert sum(sizes) < 0.7 * table.get_size(0, 1)
     assert decompress_details(expected[0]).excerpts or step == SILO_COUNT
+
+
+def test_holder_with_only_a_spelling_takes_no_slot_from_one_with_an_excerpt():
+    replies = Replies(NAME, SILO_COUNT)
+    for silo in range(SILO_COUNT):
+        replies.add_subject(silo, 0, spelling="Ottoline Q. Varnikova")
+        if silo % 100 == 50:
+            replies.add_passage(silo, [0], f"Record of silo {silo}.", 1)
+        else:
+            replies.add_passage(silo, [0], "", 2, PassageKind.COMMON_NAME)
+    table = create_compact_table(replies)
+    [expected] = compose_table([NAME], replies.batch, table)
+    assert len(decompress_details(expected).excerpts) == 9
+    assert compose_table([NAME], replies.batch, pass_through_leaves(table, 0, 1)[0]) == [expected]
 
 
 def test_cell_without_a_slot_has_no_excerpt_and_no_part_of_a_spelling():

@@ -7,6 +7,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.query import Query
 from fedanswer.common.protocol.requests import Ask, Request, WaitForMissed
 from fedanswer.enclave.aggregator import silo_states
@@ -151,6 +152,15 @@ async def test_second_answer_needs_a_challenge_or_a_later_batch_with_a_quorum(
     await asking
 
 
+async def test_query_counts_the_appends_that_started_before_it():
+    aggregator = create_aggregator(harness := Harness())
+    aggregator._completer.fences.append_count = 7
+    asking = asyncio.create_task(ask_question(aggregator))
+    harness.send_replies(batch := await wait_for_batch(harness), 0, 1, 2)
+    await asking
+    assert batch.queries[0].append_count == 7
+
+
 async def test_repeated_call_waits_for_the_missed_silo_and_not_for_another_slow_one():
     harness = Harness(6, grace_period_ms=0)
     harness.send_replies(batch := harness.send_batch(create_query(wait_for_all=True)), 0, 1, 2, 3)
@@ -160,3 +170,16 @@ async def test_repeated_call_waits_for_the_missed_silo_and_not_for_another_slow_
     assert not waiter.done()
     harness.send_replies(batch, 5)
     assert (await waiter, batch.collector.pending_count) == ("maximum", 1)
+
+
+@pytest.mark.parametrize("rejection", [Outcome.POLICY_MISMATCH, Outcome.EXPIRED])
+@pytest.mark.parametrize("limit", [Outcome.LIMIT_EXCEEDED, Outcome.LOOKUP_LIMIT_EXCEEDED])
+async def test_batch_that_silos_rejected_confirms_no_read(rejection, limit):
+    """One silo's limit ends the batch's wait, although the others reject its policy or time."""
+    harness = Harness(6)
+    harness.send_replies(batch := harness.send_batch(), 0, outcomes=limit)
+    harness.send_replies(batch, 1, 2, 3, 4, 5, outcomes=rejection)
+    assert harness.root.confirmed_batch_id == 0
+    harness.send_replies(batch := harness.send_batch(), 0, outcomes=limit)
+    harness.send_replies(batch, 1, 2, 3)
+    assert harness.root.confirmed_batch_id == batch.id

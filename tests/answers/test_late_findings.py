@@ -118,6 +118,17 @@ def test_only_the_requested_late_member_is_quoted():
     assert [each.silo for each in second.citations if each.excerpt] == ["bank-1", "bank-4"]
 
 
+@pytest.mark.parametrize("late_silos", [[4], [0, 1]])
+def test_each_requested_member_keeps_an_excerpt_whatever_its_grade(late_silos):
+    replies = Replies(LOOKUP, 5)
+    for silo in range(5):
+        replies.add_subject(silo, 0, Grade.POSSIBLE if silo == 4 else Grade.MATCH, count=3)
+        for slot in range(3):
+            replies.add_passage(silo, [0], f"record {slot} of {silo}")
+    _, second, _ = compose_replies(replies, late_silos, quoted=range(5))
+    assert {each.silo for each in second.citations if each.excerpt} == {*second.contributed}
+
+
 def test_finding_reference_names_the_search_that_its_silo_logged():
     replies, late_id = Replies(LOOKUP, 700), QUERY_ID[::-1]
     for silo in range(700):

@@ -235,11 +235,15 @@ async def test_call_that_fails_returns_the_best_answer_so_far_and_ends_no_later_
 async def test_repeat_cannot_claim_to_complete_another_call(cluster):
     async with AsyncClient.from_profile(cluster.get_profile_path("bank-a")) as client:
         first = await client.ask(QUESTION, investigator="kim")
-        for question, name in ((QUESTION, "lee"), ("account 5501288170", "kim")):
+        for question, name, options in (
+            (QUESTION, "lee", {}),
+            ("account 5501288170", "kim", {}),
+            (QUESTION, "kim", {"purpose": "another purpose"}),
+            (QUESTION, "kim", {"case_reference": "another case"}),
+        ):
+            ask = create_ask(question, previous_answer_id=first.id, **options)
             with expect_error("forbidden"):
-                await client._request_answer(
-                    create_ask(question, previous_answer_id=first.id), Call(name)
-                )
+                await client._request_answer(ask, Call(name))
 
 
 def test_missed_silo_that_dies_without_replying_causes_no_second_answer(cluster, client):

@@ -1,6 +1,7 @@
 """Turn the replies to a batch into refusals and saved answers."""
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 from typing import NamedTuple
@@ -65,8 +66,8 @@ def compute_composition_tick_s(batch: Batch) -> float:
     return max(COMPOSITION_TICK_S, batch.roster.count * cost_s)
 
 
-def _get_newest_arrival_s(batch: Batch) -> float:
-    return max(query.received_at_s for query in batch.queries)
+def _get_append_count(batch: Batch) -> int:
+    return max(query.append_count for query in batch.queries)
 
 
 class Completer:
@@ -89,7 +90,7 @@ class Completer:
         self._key_manager = key_manager
         self._metrics = metrics
         self._witnesses = witnesses
-        self._fences = FenceReader(store)
+        self.fences = FenceReader(store)
         self._records = RecordWriter(enclave.chain, lambda: enclave.measurement)
         self._groups: dict[Batch | None, tuple[list[Completion], asyncio.Task[None]]] = {}
 
@@ -99,7 +100,7 @@ class Completer:
 
     def prefetch_fences(self, batch: Batch) -> None:
         """Call this when `batch` has been sent."""
-        self._fences.prefetch_fences(_get_newest_arrival_s(batch))
+        self.fences.prefetch_fences(_get_append_count(batch))
 
     async def complete_query(self, completion: Completion) -> SavedAnswer | Refusal:
         """Fill in `completion` from the replies so far, and return its result."""
@@ -134,15 +135,14 @@ class Completer:
             await asyncio.sleep(delay_s)
 
     async def _wait_for_fences(self, batches: list[Batch], is_first: bool) -> None:
-        batch, now_s = batches[0], time.monotonic()
-        since_s = max(map(_get_newest_arrival_s, batches))
+        batch, now_s, since_s = batches[0], time.monotonic(), -math.inf
         is_large = batch.roster.count > MAX_SMALL_ROSTER
         max_age_s = LARGE_ROSTER_FENCE_AGE_S if is_large else batch.policy.grace_period_ms / 1000
         if is_first:
-            self._fences.record_reply_time(now_s - batch.sent_at_s)
+            self.fences.record_reply_time(now_s - batch.sent_at_s)
         if not is_first or batch.replied_at_s > batch.sent_at_s + max_age_s:
-            since_s = max(since_s, now_s - max_age_s)  # A standby may have taken over meanwhile.
-        await self._fences.wait_for_fences(since_s)
+            since_s = now_s - max_age_s  # A standby may have taken over meanwhile.
+        await self.fences.wait_for_fences(max(map(_get_append_count, batches)), since_s)
 
     def _get_valid_outcomes(self, batch: Batch, received: Outcomes) -> Outcomes:
         """Return `received`, without the replies that a fence or the current policy rejects."""
@@ -184,7 +184,7 @@ class Completer:
         if tick_s:
             await asyncio.sleep((started_at_s - time.monotonic()) % tick_s)
         composed_at_s = time.monotonic()
-        saves = [self._fences.run_append(self._save_records(*each)) for each in by_second.items()]
+        saves = [self.fences.run_append(self._save_records(*each)) for each in by_second.items()]
         if len(saves) == 1:
             await saves[0]
         else:

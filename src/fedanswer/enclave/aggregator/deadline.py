@@ -44,6 +44,8 @@ _IS_REPORTABLE = _create_table(
 _IS_SHED = _create_table(Outcome.OVERLOADED, Outcome.EXPIRED)
 _IS_OVER_LIMIT = _create_table(Outcome.LIMIT_EXCEEDED, Outcome.LOOKUP_LIMIT_EXCEEDED)
 _IS_ASKER_SPECIFIC = _create_table(Outcome.BLOCKED, Outcome.QUOTA_FORFEITED)
+# A silo reports these only after it has accepted the batch's policy and time.
+_IS_ACCEPTED = _create_table(Outcome.CONTRIBUTED) | _IS_OVER_LIMIT | _IS_ASKER_SPECIFIC
 
 
 class SiloMonitor:
@@ -147,6 +149,7 @@ class Collector:
         self._excludes_exhausted = excludes_exhausted  # `Ask.exclude_exhausted` of each query.
         # Query q has _full_count + _partial_counts[q] contributors.
         self._full_count = self._reply_count = self._min_partial_count = 0
+        self._partial_accepted_count = 0
         self._partial_counts, self._declined_counts = np.zeros((2, len(excludes_exhausted)), int)
 
     def record_forwarding(self, silos: Indexes, forwarded_at_s: float | Times) -> None:
@@ -205,6 +208,7 @@ class Collector:
         is_valid = _IS_REPORTABLE[outcomes].all(axis=1)
         self._outcomes[silos[~is_valid]], outcomes = Outcome.MALFORMED_REPLY, outcomes[is_valid]
         self._reply_count -= len(silos) - len(outcomes)
+        self._partial_accepted_count += int(_IS_ACCEPTED[outcomes].any(axis=1).sum())
         is_refused = _IS_OVER_LIMIT[outcomes]
         self._partial_counts += (outcomes == _CONTRIBUTED).sum(axis=0)
         # A refused query needs no contributors, so it must not hold up the rest of the batch.
@@ -224,6 +228,11 @@ class Collector:
         One silo can refuse every query, and its time must not stand for a quorum's.
         """
         return min(self._full_count + self._min_partial_count, self._reply_count)
+
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether a quorum accepted the policy and time. One silo's limit can set `has_quorum`."""
+        return self._full_count + self._partial_accepted_count >= self._quorum
 
     def has_own_quorum(self, query_index: int) -> bool:
         """Whether the query has enough contributors, or is refused whatever else arrives."""

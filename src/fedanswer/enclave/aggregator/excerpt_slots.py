@@ -133,7 +133,9 @@ class ReportEncoder:
         queries, rows = np.divmod(np.flatnonzero(has_text), has_text.shape[1])
         holders, holder_slots = subjects[queries, rows], slots[queries, rows]
         grades = np.minimum(holders["subject_grades"].max(axis=1), Grade.MATCH.value)
-        has_excerpt = holder_slots["text_ends"].any(axis=1)
+        # An unused slot holds the first bytes of the spellings.
+        is_used = np.arange(slots.shape[-1]) < cells["head"]["slot_counts"][queries, rows, None]
+        has_excerpt = (holder_slots["text_ends"] * is_used).any(axis=1)
         priorities = (1 + has_excerpt * (1 + is_requested[queries, rows])) << 2 | grades
         keys = np.tile(self._keys, (len(cells), 1))
         keys[queries, rows] |= (priorities << 16 | holder_slots["months"][:, 0]).astype("u8") << 16

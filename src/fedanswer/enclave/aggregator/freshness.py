@@ -81,7 +81,7 @@ class FreshnessChecker:
         """Return a time that a quorum of silos confirmed after this call, or raise RefusalError.
 
         For access to the answers of `member` alone, that member's own silo suffices. So does a
-        later batch: `get_batch_time_s` returns its time once it has a quorum, and 0 until then.
+        later batch: `get_batch_time_s` returns its time once a quorum accepts it, and else 0.
         """
         challenge = self._challenge = self._challenge + 1
         own_silo_until_s = time.monotonic() + len(self._silos) / MAX_CHALLENGES_PER_S

@@ -41,6 +41,7 @@ class Responder:
 class AdmittedQuery(QueueEntry):
     responder: Responder
     ask: Ask
+    append_count: int  # `FenceReader.append_count` after it arrived.
 
 
 def compute_cost(ask: Ask, request_size: int) -> int:

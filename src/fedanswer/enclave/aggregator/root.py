@@ -53,7 +53,7 @@ class Root:
         record_duration: Callable[[float, int], None],
     ) -> None:
         self.batch_count = self.resend_count = self.failed_leaf_count = self.failed_link_count = 0
-        self.confirmed_batch_id = 0  # The newest that has reached a quorum, and its `timestamp_s`.
+        self.confirmed_batch_id = 0  # The newest that a quorum accepted, and its `timestamp_s`.
         self.confirmed_time_s = 0.0
         self.outstanding_cost = 0  # Of the batches that have yet to reach a quorum.
         self.batches: dict[int, Batch] = {}
@@ -281,7 +281,7 @@ class Root:
             self._record_duration(now_s - batch.sent_at_s, batch.outstanding_cost)
             batch.outstanding_cost = 0
             self._metrics.count_stage("quorum", now_s - batch.sent_at_s)
-        if collector.has_quorum and batch.id > self.confirmed_batch_id:
+        if collector.is_confirmed and batch.id > self.confirmed_batch_id:
             self.confirmed_batch_id, self.confirmed_time_s = batch.id, batch.timestamp_s
         has_late_silos, due_at_s = collector.judge_silos(now_s, read_until_s)
         if batch.roster.count > MAX_SMALL_ROSTER:  # Each leaf's silos would need another update.

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from operator import attrgetter
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import EARLY_RULES
@@ -351,6 +352,7 @@ class Aggregator:
             is_light=request.is_light,
             responder=responder,
             ask=ask,
+            append_count=self._completer.fences.append_count,
         )
         batch = await self._scheduler.send_query(query)
         if batch is None:
@@ -385,15 +387,14 @@ class Aggregator:
         """Return the refusal of a query whose waits left the silos too little of its time."""
         return self._stall_refusal if self._scheduler.queue.has_met_stall(query) else OVERLOADED
 
-    async def _fetch_previous_answer(
-        self, member: str, investigator: str, ask: Ask
-    ) -> SavedAnswer | None:
+    async def _fetch_previous_answer(self, member: str, name: str, ask: Ask) -> SavedAnswer | None:
         if (answer_id := ask.previous_answer_id) is None:
             return None
         encoded, _ = await fetch_record(self._store, self._key_manager.keys, answer_id)
         record = decode_message(encoded, AnswerRecord)
-        call = member, investigator, ask.query, ask.page
-        if (record.member, record.investigator, record.query, record.page) != call:
+        # A supplement keeps the first record's audit fields.
+        get_call = attrgetter("query", "page", "purpose", "case_reference")
+        if (record.member, record.investigator, get_call(record)) != (member, name, get_call(ask)):
             raise RefusalError("forbidden", "previous_answer_id is the answer to another call")
         return sign_answer(self._enclave, answer_id, encoded)
 

@@ -68,13 +68,16 @@ def merge_late_findings(record: AnswerRecord, late: LateFindings) -> tuple[Findi
 
 
 def _rank_excerpts(rows: bytearray, size: int) -> list[int]:
-    """Return the excerpts' indexes by tier, and each member's first before any second."""
+    """Return the excerpts' indexes, each member's first before any second, and then by tier.
+
+    The record does not say whether `excerpt_silos` requested a member of a lower tier.
+    """
     keys: dict[int, tuple[int, int]] = {}
     counts = Counter[bytes]()
     for match in EXCERPT_INDEX.finditer(rows[_EXCERPT_OFFSET::size]):
         row = bytes(rows[match.start() * size : match.end() * size])
         if row[_EXCERPT_OFFSET] not in keys:
-            keys[row[_EXCERPT_OFFSET]] = -_TIERS[row[_FLAGS_OFFSET]], counts[row[:_SILO_BYTES]]
+            keys[row[_EXCERPT_OFFSET]] = counts[row[:_SILO_BYTES]], -_TIERS[row[_FLAGS_OFFSET]]
             counts[row[:_SILO_BYTES]] += 1
     return sorted(keys, key=keys.__getitem__)
 
