@@ -49,7 +49,7 @@ The figure is the longest time between two answers with the member.
 | SIGKILL | 0.18 to 0.38 s | 1.03 to 1.18 s |
 | SIGSTOP | 3.96 to 4.24 s | 4.90 to 5.12 s |
 
-An empty standby caught up with the 2M documents in 10.6 s over loopback (one run). The passive process loads the kernels, but opens the collection only at the takeover, which takes time in proportion to its size.
+An empty standby caught up with the 2M documents in 10.6 s over loopback (one run). These figures precede [the second test](#second-test).
 
 Cost at the active silo, in three alternating runs of 100 single questions: 1.2 to 1.5 CPU ms a batch with a standby, and 0.9 to 1.1 without. The median latency was 29 to 31 ms, against 28 to 29.
 A silo with a standby runs no batch on its event loop, because a release may have to wait for a revocation, which needs that loop.
@@ -61,13 +61,44 @@ It found no wrong answer, no missing release record and no exceeded limit, but t
 
 | Find | Fix |
 |---|---|
-| A ticket names a boot, and not a position in it, so a disk that was rolled back within one boot keeps a valid one. If both processes had crashed, it took over, waited for its missing imports for good, and outdated the intact peer's ticket. | Before it accepts any write, an incomplete boot checks its peer's ticket against the listing after its own fence, and forces that peer's takeover. A forced boot never does, so the role cannot alternate. A peer that is over 10 s late still needs a command, since the boot may have accepted imports by then. |
+| A ticket names a boot, and not a position in it, so a disk that was rolled back within one boot keeps a valid one. If both processes had crashed, it took over, waited for its missing imports for good, and outdated the intact peer's ticket. | Before it accepts any write, an incomplete boot checks its peer's ticket against the listing after its own fence, and forces that peer's takeover. A forced boot never does, so the role cannot alternate. |
 | A process whose disk was emptied while it ran stayed active, and failed every import | A failed disk ends the boot, if the standby is in sync |
 | In a large roster, a clean stop's counts stayed on the local disk, so each switch-over forfeited like a crash | The account log is replicated like the release log. With the threshold lowered to one account and about 60 switch-overs, an investigator got 398 passages of a limit of 400, against 305 before (one run each). |
+
+## Second test
+
+Another model-written test added faults that the process survives: EIO, ENOSPC and a blocked write, injected into the silo's own calls, and a blocked event loop. It also ran key rotations and two builds.
+No answer was wrong and no write was lost. Each find but the second has a test that fails without its fix.
+
+| Find | Fix |
+|---|---|
+| A hung event loop or disk kept the role for good, because a thread sends the heartbeats | That thread counts its heartbeats since the loop last ran, and during one write of the release log, and hands over after 20. A clock would mistake a pause of the whole machine for a stall. |
+| A lost uplink took up to 11 s. The check followed the lease, whose interval is 13.5 s at 2,700 members. | A second without queries causes a fence read. A fixed interval of 1 s would cost each store 2,700 reads a second; arriving queries are free evidence. The role moves before the boot's final append times out. |
+| A takeover read and verified every segment: 0.45 s for each million documents, so 20M would miss both targets (extrapolated) | The standby keeps the segments that it has verified, with their indexes loaded. It thereby also notices a modified file, and gets it again. |
+| An ended boot's index stayed in memory: 3.1 GB in place of 1.6 | The sleeping heartbeat thread referred to it during the only full collection, and is now joined. The first guess, the event loop's signal handlers, was wrong. |
+| A standby that was disconnected during a key rotation never connected again. One without the new key counted as in sync, though no store would accept it. | The handshake proves the current and the next key. A standby refuses a policy that does not list its key. A link key that survives rotations was rejected: a stolen key would keep its access. |
+| Threads that returned with the old primary after a forced takeover stayed invisible until the next boot | The desk reloads them |
+| A peer that returned over 10 s after a rolled-back disk needed a command | The offer is repeated while the boot is incomplete. The peer then lacks only that boot's imports, which the ledger names and the member has at hand. |
+
+Seconds missed with 2M documents, three runs each unless one figure is given, on 3 cores at a machine load of 25 to 45. The versions did not alternate.
+
+| | Before | With the new detection | And loaded segments |
+|---|---|---|---|
+| Lost uplink | 8.3 to 11.0 | 4.3 to 5.0 | 2.7 to 3.2 |
+| Isolation | 5.4 | 5.2 to 5.5 | 4.3 to 4.4 |
+| Lost disk | 1.4 | 1.4 to 1.9 | 0.6 to 0.7 |
+| Hung loop or disk | No takeover | 6.3 to 6.8 | 5.6 to 5.7 |
+| Switch-over | See above | 1.2 to 1.7 | 0.4 to 0.5 |
+
+A switch-over with 5,000 documents takes 0.2 s. A 2M import beside 4 questions a second caused no handover, and no missed answer in 1,141.
+
+In 108 takeovers in a row (`--daily-limit 2000`; 36 kills, and 18 each of pauses, isolations, lost uplinks and switch-overs), an investigator who asked for 19 passages after each, or until a refusal, got 1,471.
+Nothing retracted was cited, and the other investigators were served to the end.
 
 ## What remains
 
 - The catalog grows with each import's token, and is sent whole. A silo with a million single imports needs its pages or its commits to be sent instead.
 - An import waits for the output of a merge that preceded it. On a slow link, send that before its commit.
-- Heartbeats come from a thread, so a process whose event loop alone hangs keeps its role.
+- A rolled-back silo that boots twice before its peer returns has outdated that peer's ticket, which then needs `--force`.
+- A silo that reaches the stores but no aggregator keeps its role. So does one whose searches hang, while its loop and log work.
 - A standby of a release with another analyzer rebuilds its index during the takeover.

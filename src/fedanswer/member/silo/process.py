@@ -108,7 +108,7 @@ def _run_in_pair(config: SiloConfig) -> None:
             return
         except (_BootEndedError, FencedError, OutOfSyncError) as error:
             is_stale = isinstance(error, OutOfSyncError)
-        install_signal_handlers()  # Those of the event loop refer to the whole boot.
+        install_signal_handlers()  # The boot's event loop has replaced them.
         gc.unfreeze()  # The boot's cycles hold its index in memory, and a session loads it again.
         gc.collect()
         pair.become_passive(is_stale)

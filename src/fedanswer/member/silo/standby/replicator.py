@@ -117,22 +117,25 @@ class Replicator:
 
     def _run_session(self) -> bool:
         """Return whether the standby accepted the session, once that has ended."""
-        sender = None
+        sender = heartbeats = None
         try:
             with closing(sender := self._create_sender(self._ledger.session.ticket.stream)):
-                self._copy_forever(sender)
+                heartbeats = threading.Thread(target=self._send_heartbeats, args=[sender])
+                self._copy_forever(sender, heartbeats.start)
         except Exception as error:  # No failure of replication may stop the silo.
             if not isinstance(error, ConnectionError | TimeoutError) and sender:
                 log_error("replication_failed", error)
             self._end_session(sender, error)
+        if heartbeats and heartbeats.is_alive():  # It would keep an ended boot's index in memory.
+            heartbeats.join()
         return sender is not None
 
-    def _copy_forever(self, sender: Sender) -> None:
+    def _copy_forever(self, sender: Sender, start_heartbeats: Callable[[], None]) -> None:
         with self._changed:
             if self._is_closed:
                 return
             self._sender, self.problem = sender, "is catching up"
-        threading.Thread(target=self._send_heartbeats, args=[sender], daemon=True).start()
+        start_heartbeats()
         sender.copy_inventory()
         for log in list(self._logs):
             log.start_new_file()
