@@ -56,10 +56,10 @@ class MemoryLog:
             if self.frames[position] is not None:
                 yield position, self.frames[position]
 
-    def iterate_intact_runs(self):
+    def iterate_intact_frames(self):
         for position in range(len(self.frames)):
             if self.frames[position] is not None:
-                yield range(position, position + 1), 1
+                yield [(position, self.frames[position])]
 
     def _require_space(self):
         if self.is_full:

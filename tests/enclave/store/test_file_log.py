@@ -62,6 +62,22 @@ def test_verification_suspects_only_the_damaged_record(tmp_path, monkeypatch, st
         assert list_suspects(storage) == {RECORDS[3].key}
 
 
+@pytest.mark.parametrize("is_aligned", [True, False])
+def test_verification_suspects_records_that_a_misdirected_write_replaced(tmp_path, is_aligned):
+    """The block that replaces them has intact frames, of other records."""
+    write_records(tmp_path, RECORDS)
+    content = bytearray((path := min(tmp_path.iterdir())).read_bytes())
+    source, target = (content.index(RECORDS[index].payload) for index in (0, 8))
+    target += 0 if is_aligned else 7
+    content[target : target + 1024] = content[source : source + 1024]
+    path.write_bytes(content)
+    intact = read_records(tmp_path, RECORDS)
+    unreadable = {record.key for record in RECORDS if record not in intact}
+    assert len(unreadable) > 3
+    with open_storage(tmp_path) as storage:
+        assert list_suspects(storage) == unreadable
+
+
 @pytest.mark.parametrize("has_snapshot", [True, False])
 def test_records_fences_and_vector_survive_reopening(tmp_path, has_snapshot):
     boot = Boot(7, b"key")

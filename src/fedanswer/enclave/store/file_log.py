@@ -62,20 +62,23 @@ def _read_body(descriptor: int, offset: int, max_bytes: int = _MAX_BODY_BYTES) -
     return None
 
 
-def _check_frames(content: bytes, marker: bytes) -> tuple[int, int, int]:
-    """Return the count and the size of the intact frames that start `content`, and the offset of
+def _check_frames(
+    content: bytes, marker: bytes, position: int
+) -> tuple[list[tuple[int, Buffer]], int]:
+    """Return the intact frames that start `content`, which is at `position`, and the offset of
     the next frame that could be intact. That may be incomplete, or beyond `content`.
     """
-    view, offset, count = memoryview(content), 0, 0
+    view, offset, frames = memoryview(content), 0, list[tuple[int, Buffer]]()
     while (start := offset + _HEADER.size) <= len(view):
         _, length, checksum = _HEADER.unpack_from(view, offset)
         if offset and start + length > len(view):
             break
-        if zlib.crc32(view[start : start + length], _CHECKSUM_SEED) != checksum:
+        if zlib.crc32(body := view[start : start + length], _CHECKSUM_SEED) != checksum:
             found = content.find(marker, offset + 1)
-            return count, offset, found if found > 0 else len(view)
-        offset, count = start + length, count + 1
-    return count, offset, offset or _HEADER.size
+            return frames, found if found > 0 else len(view)
+        frames.append((position + offset, body))
+        offset = start + length
+    return frames, offset or _HEADER.size
 
 
 class FileLog:
@@ -187,7 +190,7 @@ class FileLog:
                     yield number * _POSITIONS_PER_SEGMENT + offset, body
                     offset += _HEADER.size + len(body)
 
-    def iterate_intact_runs(self) -> Iterator[tuple[range, int]]:
+    def iterate_intact_frames(self) -> Iterator[list[tuple[int, Buffer]]]:
         for number, marker, size in [(n, self._markers[n], s) for n, s in self._sizes.items()]:
             offset = 0
             with suppress(OSError, KeyError, struct.error):  # The rest counts as damaged.
@@ -196,9 +199,9 @@ class FileLog:
                     length = _HEADER.unpack(os.pread(descriptor, _HEADER.size, offset))[1]
                     step = max(_SCAN_STEP_BYTES, _HEADER.size + min(length, _MAX_BODY_BYTES))
                     content = os.pread(descriptor, min(step, size - offset), offset)
-                    count, intact_bytes, next_offset = _check_frames(content, marker)
                     position = number * _POSITIONS_PER_SEGMENT + offset
-                    yield range(position, position + intact_bytes), count
+                    frames, next_offset = _check_frames(content, marker, position)
+                    yield frames
                     offset += next_offset
 
     def find_expired(self, max_age_s: float, max_bytes: int) -> int | None:

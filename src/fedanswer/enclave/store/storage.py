@@ -6,7 +6,8 @@ reads the snapshot and at most one snapshot interval of the log. A node refers o
 positions, so deleting the start of the log leaves the trees of all later records whole.
 """
 
-from bisect import bisect_left, bisect_right
+from array import array
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
@@ -71,8 +72,8 @@ class Log(Protocol):
     def replay_frames(self) -> Iterator[tuple[int, Buffer]]:
         """Yield the intact ones of the reserved frame, the snapshot and the frames after it."""
 
-    def iterate_intact_runs(self) -> Iterator[tuple[range, int]]:
-        """Read the log in order. Yield the positions and the number of adjacent intact frames."""
+    def iterate_intact_frames(self) -> Iterator[list[tuple[int, Buffer]]]:
+        """Yield the whole log's intact frames with their ascending positions, a few at a time."""
 
 
 class _Owner(msgspec.Struct, array_like=True, kw_only=True):
@@ -95,6 +96,14 @@ class _Snapshot(_Metadata, tag=3):
     recent_positions: dict[bytes, dict[int, int]]
 
 
+class _RecordHeader(msgspec.Struct, array_like=True, tag=0, gc=False):
+    """The first fields of a Record."""
+
+    stream: bytes
+    index: int
+
+
+_decode_record_header = msgspec.msgpack.Decoder(_RecordHeader).decode
 _Frame = Record | _Metadata | _TreeNode | _Snapshot
 
 
@@ -265,29 +274,33 @@ class Storage:
         return record
 
     def find_suspect_records(self) -> Iterator[tuple[int, list[RecordKey]]]:
-        """Check every frame, and then that each committed record's index leads to an intact one.
+        """Check every frame, and then that each committed record's index leads to its own.
 
-        Each step yields its number of frames, and the records that must be read to be certain.
+        A misdirected write leaves intact frames of other records. Each step yields its number of
+        frames, and the records that must be read to be certain.
         """
         extents = self.committed.list_all_extents()
-        boundaries: list[int] = []  # Alternating starts and ends of intact positions.
-        for run, frame_count in self._log.iterate_intact_runs():
-            if boundaries[-1:] == [run.start]:
-                boundaries[-1] = run.stop
-            else:
-                boundaries += run.start, run.stop
-            yield frame_count, []
+        positions, identities = array("q"), array("q")  # Of the intact records.
+        for frames in self._log.iterate_intact_frames():
+            for position, body in frames:
+                try:
+                    header = _decode_record_header(body)
+                except msgspec.DecodeError:
+                    continue
+                positions.append(position)
+                identities.append(hash((position, header.stream, header.index)))
+            yield len(frames), []
+        identities.append(0)  # For a position after the last.
         for stream, start, end in extents:
             for first in range(start - start % LEAF_CAPACITY, end, LEAF_CAPACITY):
-                leaf, recent = {}, self._recent_positions.get(stream, {})
+                leaf, recent, suspects = {}, self._recent_positions.get(stream, {}), []
                 with suppress(OSError):
                     leaf = self._find_leaf(stream, first)
-                suspects = [
-                    RecordKey(stream, index)
-                    for index in range(max(first, start), min(first + LEAF_CAPACITY, end))
-                    if not bisect_right(boundaries, recent.get(index, leaf.get(index - first, -1)))
-                    % 2
-                ]
+                for index in range(max(first, start), min(first + LEAF_CAPACITY, end)):
+                    position = recent.get(index, leaf.get(index - first, -1))
+                    identity = identities[bisect_left(positions, position)]
+                    if identity != hash((position, stream, index)):
+                        suspects.append(RecordKey(stream, index))
                 yield INDEX_BITS // DIGIT_BITS + len(suspects), suspects
 
     def write_snapshot_if_due(self) -> None:
