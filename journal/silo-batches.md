@@ -14,6 +14,9 @@ Replies and findings equal `b89a4cd9`'s, byte for byte, for 10,000 queries in si
 Both versions' budgets also ran 300 random histories of repeats, refunds, vetoes and top-ups. Refusals, waivers, usage and ledger entries were equal, except for one intended change:
 a first attempt whose repeat arrives before its search is no longer refunded and charged again. Without that change, all 300 were equal.
 
+An independent check, `tests/silo/test_release_histories.py`, compares each sent reply with the log, the retractions and the ledger at that moment, under repeats, colliding call IDs, backlogs and failed writes.
+It found nothing in 300 seeds, and fails for each of six removed safeguards.
+
 ## Where the time goes
 
 | CPU µs of a batch of 125, by `perf`, at 6 batches/s and with the idle work | Before | After |

@@ -61,7 +61,7 @@ The 1,250 ms of [an earlier run](ledger-traffic.md#the-stores) did not recur, ev
 A boot read each record through its index, in the order of streams. It now checks the frames in the order of the log, and then that every index entry points at an intact frame of its own record. Only the other records are read.
 
 The first version accepted any position within a run of intact frames, on the wrong guess that only a deliberate edit puts another record there. A misdirected write of one block does it too:
-the store then voted, and claimed records that it could not read. Comparing each frame's key costs 16 bytes of memory and 0.85 µs a record: 6.1 to 6.9 µs at 16 KiB, and 0.7 to 1.6 µs at 200 bytes (three runs each). The table is from before that.
+the store then voted, and claimed records that it could not read. Of 400 logs with copied, zeroed or cut blocks, it missed a record in 69, and now in none. Comparing each frame's key costs 16 bytes of memory and 0.85 µs a record: 6.1 to 6.9 µs at 16 KiB, and 0.7 to 1.6 µs at 200 bytes (three runs each). The table is from before that.
 
 | Seconds for 1 GB of 33 streams, three alternating runs | Before | After |
 |---|---|---|

@@ -114,3 +114,16 @@ async def test_recovering_store_does_not_count_toward_a_writable_majority(heartb
         client.handle_open(link := mock.Mock(peer=SimpleNamespace(role="store", slot=slot)))
         client.handle_message(link, messages.HEARTBEAT_KIND, encode_message(heartbeat))
     assert client.find_missing_dependency() == expected
+
+
+async def test_fences_are_read_once_when_a_store_becomes_operational():
+    client, fences = StoreClient(3, b"key"), {"bank-1": Boot(7, b"silo")}
+    client.handle_open(link := mock.Mock(peer=SimpleNamespace(role="store", slot=0)))
+    for is_operational, expected_count in ((False, 0), (True, 1), (True, 1)):
+        client.handle_message(link, messages.HEARTBEAT_KIND, encode_message((is_operational, True)))
+        assert link.send.call_count == expected_count
+    request = decode_store_message(link.send.call_args.args[1], AGGREGATOR, 3)
+    reply = messages.Acknowledgment(request.request_id, (Boot(1, b"store"),) * 3, fences, 1)
+    client.handle_message(link, messages.STORE_MESSAGE_KIND, encode_store_message(reply))
+    assert client.writer.fences == fences
+    assert client.writer.create_fence_read().request.head_versions == {b"store": 1}
