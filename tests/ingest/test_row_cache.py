@@ -165,6 +165,20 @@ def test_truncated_gzip_file_is_no_complete_snapshot(compare_imports, tmp_path, 
     assert compare_imports(path) > 0
 
 
+def test_marking_between_a_stray_quote_and_damage_applies(
+    compare_imports, machine, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(row_filter, "BLOCK_LENGTH", 2**20)
+    rows = [[row[0], f"Text {row[0]}. " * 50, *row[2:]] for row in create_rows()]
+    compare_imports(path := write_export(tmp_path / "a.csv.gz", rows))
+    assert "N100" in machine.read_texts()
+    rows[100][3] = "Y"
+    rows.insert(98, 'N5000,A 5" card,1,N,1/2/2026')
+    path.write_bytes(write_export(path, rows).read_bytes()[:-100])
+    compare_imports(path)
+    assert "N100" not in machine.read_texts()
+
+
 def test_identical_rows_are_skipped(compare_imports, tmp_path):
     path = write_export(tmp_path / "a.csv", (rows := create_rows()) + rows[100:])
     compare_imports(path, column_map=(("id", ""),))

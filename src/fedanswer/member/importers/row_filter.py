@@ -119,7 +119,7 @@ class RowFilter(Generic[T]):
 
 
 def _group_lines(lines: Iterable[str]) -> Iterator[list[str]]:
-    """The lines before a failure are still yielded, since they may restrict a record."""
+    """The last group is empty, also before a failure, since any line may restrict a record."""
     group, length = [], 0
     try:
         for line in lines:
@@ -129,9 +129,9 @@ def _group_lines(lines: Iterable[str]) -> Iterator[list[str]]:
                 yield group
                 group, length = [], 0
     except Exception:
-        yield group
+        yield from (group, [])
         raise
-    yield group
+    yield from (group, [])
 
 
 def split_records(
@@ -145,7 +145,7 @@ def split_records(
     import numpy as np
 
     remainder: list[str] = []
-    for group in chain(_group_lines(lines), [[]]):
+    for group in _group_lines(lines):
         if not (block := remainder + group):
             continue
         encoded = list(map(str.encode, block, repeat("utf-8"), repeat("surrogatepass")))
