@@ -172,10 +172,12 @@ The cost: `We noted 9,500` is no longer found, with a notice. Still shown for th
 ## Six digits in a run
 
 The charged term of `805539 71569380` confirmed its first group. Deleting the term would lose every unlabelled sort code and account. The term now omits a first or last group of six digits, and a charged
-lookup probes both readings, so all guesses of that group give one result. The cost is a full match for the same account beside another six digits, which the excerpt shows as a mask. No term can carry a lower grade today.
+lookup probes both readings, so all guesses of that group give one result. At first that was a full match, also for another bank's account of the same number, and it could exclude that holder.
+A marker now precedes the term in the record, as one does a qualifier. The kernel then grades it as possible, with `partial_identifier`, and ignores it in an exclusion. A record that shows the whole value has no marker.
+Testing this found a silent miss: `Account 71569380/805539` shows the account and masks the rest, so it formed no run, and a query as written found nothing. Six masked digits now get the same term beside a shown number.
 
 A third reviewer agrees that the free lookups above cannot find their holders, and adds that no notice can depend on the record either. Suppose that a notice fires when a hash of the leading groups matches, for a share *p* of
-unrelated lookups. A guesser then discards all but *p* of the wrong candidates for free, so the rarer the notice, the more it leaks. What remains depends on the query alone: an answer without a full match for a long number says that numbers were compared whole. That sentence is not in `not_searched`.
+unrelated lookups. A guesser then discards all but *p* of the wrong candidates for free, so the rarer the notice, the more it leaks. A sentence that depends on the query alone ("Numbers were compared whole") was built and deleted, since nearly every lookup had it. The manual states the limit.
 
 ## Withholding too much
 
@@ -197,6 +199,28 @@ All eleven modules that it names for deletion are gone (1,349 lines). Nothing el
 | `disclaimers.py` | 130 | None, net: 136 were replaced | It must tell a stock footer, which is unquoted, from a legend or a statement, which is withheld |
 
 21 rules for secrets were each switched off over 9,000 test inputs, and those without an effect over all 16,751. Eighteen changed a question, a mask or a term. Two others mask passwords of words, and one shows an amount in a reply.
+
+## A third blind test
+
+50 secrets and 40 ordinary identifiers were written without sight of the code (model-labelled), indexed, and quoted through a name in the same sentence, once.
+
+| Set | Quoted | Which |
+|---|---|---|
+| 43 secrets with a digit | 3 | `19/07/88` and `$2468`, which need no label, and `27 Larch Grove`, whose street type is its label |
+| 7 secrets of words | 6 | All but the dictated PIN |
+| 40 identifiers | 37 | Masked: a `crime number`, a `registration number`, and a `reference` that the name's clause made an object |
+
+Random secrets found what 50 sentences could not. Of 2,000 for each of 22 generators, these were quoted for their shape:
+
+| Generator | Before | After | Taken for |
+|---|---|---|---|
+| 32 hexadecimal digits | 11.3% | 0 | A wallet |
+| 32 letters and digits | 2.5% | 0 | A wallet |
+| 16, 17 or 32 capitals and digits; 4 or 6 groups of four | 2.3 to 5.6% | 0 to 0.05% | An IBAN |
+| `17-06-04` | 6.2% | 6.2% | A date |
+| `U96 1CI`, `07H OWZ` | 8.6% | 8.6% | A postal code or a quantity |
+
+An unlabelled IBAN must now have its country's format, and a wallet of base 58 its checksum. One that fails is masked, and still found whole. The other generators gave at most 1 of 2,000.
 
 ## Trade-offs
 

@@ -32,5 +32,7 @@ A message's ID is derived from the caller's `request_id` under a member's key, s
 - **A refusal that crossed an accepted repeat was final.** Each transmission now has a nonce, only the latest one's refusal counts, and an acceptance overrides a refusal or an expiry. Storing refusals at the recipient would let a blocked member fill its disk.
 - **One reading of a future clock pinned all later times**, and with them the rate limit, because times came from the sequence. An event now has its own.
 
+A second test changed a block at random, with 30% loss, repeats and restarts. In all 120 seeds, a message ended as delivered exactly if its recipient had it.
+
 `tests/promises/test_follow_up_privacy.py` captures a request, its reply and their acknowledgments among four silos. It scans packets, files and memory, compares both parties' frame sizes with the bystanders', and checks that no envelope
 leaves ahead of the schedule or arrives unpolled. It does not resolve microseconds, such as an aggregator's time to queue an envelope.

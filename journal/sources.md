@@ -127,6 +127,10 @@ It offers only the rows whose digest the store still has, and the client drops t
 
 Rejected: hashes of blocks, since 1% of edits would spoil half of all blocks of 64 rows; and a hash in each document, since a new release would then rewrite them all.
 
+An independent test compared the cache with a full read on 520 seeded sequences of nine exports: directories, zip and gzip files, five encodings, versions, deletions, damage, restores, lost disks and other writes.
+It found one bug. After a stray quote, the lines of a block waited for the closing one, and damage to the file discarded them with their markings. They are now read first.
+One more sequence differed harmlessly: an abandoned attempt had stored a row's newer `version`, and a later recovery then accepted a current export that it otherwise refuses once.
+
 µs of the client's CPU time for an unchanged row, on 3 cores of a shared machine:
 
 | Change | Before | After |
