@@ -419,6 +419,12 @@ def test_iban_or_wallet_needs_no_label(value):
     assert value in disclose_text(f"He mentioned {value} twice.").text
 
 
+def test_mistyped_wallet_needs_a_label():
+    wallet = "TR7NHqjeKQxGTCi8q8ZY4pL8otSzgjLj6u"
+    assert wallet in disclose_text(f"He mentioned {wallet} for the USDT.").text
+    assert wallet not in disclose_text(f"He mentioned {wallet} twice.").text
+
+
 @pytest.mark.parametrize(
     "template",
     [

@@ -164,6 +164,7 @@ _BARE_AMOUNT = re.compile(
     r"(?i)\d{1,3}(?:,\d{3}|k)|\d\d?\.\d\d?|(?!.*(?:dollar|euro|cent|buck))[a-z, -]+"
 )
 _MONEY_WORDS = frozenset(_TABLES["labels"]["amount"] + _TABLES["words"]["money"])
+_CRYPTOCURRENCY_WORDS = frozenset(_TABLES["words"]["cryptocurrency"])
 _INTERNET_WORDS = frozenset(_TABLES["words"]["internet"] + _TABLES["labels"]["user_name"])
 _INTERNET_LINK = re.compile(
     r"(?is)(?:\b(?:from:?|at|via|to:|cc:)\s|<|(?-i:[A-Z][a-z]+ [A-Z][a-z]+(?:, | \()))"
@@ -195,7 +196,11 @@ def match_evident_value(text: str, start: int) -> re.Match[str] | None:
     match = _EVIDENT_VALUE.match(text, start)
     while match and match["iban"] and not has_iban_format(match[0]):  # A word may follow it.
         match = _EVIDENT_VALUE.match(text, start, max(text.rfind(" ", start, match.end()), start))
-    return None if match and match["wallet"] and not has_wallet_checksum(match[0]) else match
+    if match and match["wallet"] and not has_wallet_checksum(match[0]):
+        sides = " ".join(get_sentence_sides(text, start, match.end(), MAX_PAYMENT_DISTANCE))
+        has_label = not _CRYPTOCURRENCY_WORDS.isdisjoint(LETTER_RUN.findall(sides.lower()))
+        return match if has_label and not match[0].islower() else None
+    return match
 
 
 def is_field_name(text: str, start: int, end: int) -> bool:
