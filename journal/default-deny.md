@@ -220,7 +220,7 @@ Random secrets found what 50 sentences could not. Of 2,000 for each of 22 genera
 | `17-06-04` | 6.2% | 6.2% | A date |
 | `U96 1CI`, `07H OWZ` | 8.6% | 8.6% | A postal code or a quantity |
 
-An unlabelled IBAN must now have its country's format, and a wallet of base 58 its checksum or a word such as `USDT`. The checksum alone masked invented wallets in 8 of the benchmarks' texts, which suggested those words. A value that fails is masked, and still found whole. The other generators gave at most 1 of 2,000.
+An unlabelled IBAN must now have its country's format, and a wallet of base 58 its checksum or a word such as `USDT`. The checksum alone masked invented wallets in 8 of the benchmarks' texts, which suggested those words. One stays masked, since its `USDT` is part of an amount. A value that fails is masked, and still found whole. The other generators gave at most 1 of 2,000.
 
 ## Trade-offs
 
