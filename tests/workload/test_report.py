@@ -99,6 +99,13 @@ def test_killed_silo_is_excused_until_it_is_ready(asked_at, expected_share):
     assert (report.complete_answer_share, report.silo_recovery_max_ms) == (expected_share, 3000)
 
 
+@pytest.mark.parametrize("has_second_answer", [False, True])
+def test_answer_that_excludes_a_running_silo_is_incomplete(has_second_answer):
+    ask = create_ask(0, excluded=["b"])
+    ask.second_answer = ask.answer if has_second_answer else None
+    assert summarize_history([ask]).complete_answer_share == 0
+
+
 def test_wrong_first_answer_is_incomplete_despite_a_right_second_one():
     ask = create_ask(0, missed=["b"], defect="missing_member")
     ask.second_answer = create_ask(0).answer

@@ -238,9 +238,11 @@ def list_incomplete_asks(
         if not (first and last) or first.defect or last.defect:
             return False
         excused_silos = excuses.list_silos(ask.sent_at, ask.sent_at)
-        if excused_silos.issuperset(first.missed):
+        # A load's questions exclude no silo, so one that an answer excludes is missing too.
+        if excused_silos.issuperset(first.missed + first.excluded):
             return ask.finished_at - ask.scheduled_at <= DEADLINE_S
-        return excused_silos.issuperset(last.missed) and _get_total_latency_s(ask) <= DEADLINE_S
+        absent_silos = last.missed + last.excluded
+        return excused_silos.issuperset(absent_silos) and _get_total_latency_s(ask) <= DEADLINE_S
 
     return [ask for ask in select_events(history, Ask) if not is_complete(ask)]
 
