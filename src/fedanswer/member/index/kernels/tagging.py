@@ -26,9 +26,9 @@ from fedanswer.member.vectors.tags import (
 )
 
 WINDOW_STEP_TOKENS = 40  # A window has two steps, each of at least this many tokens.
-# A record often fits two typologies, such as mail theft and check washing. So the better one lowers
-# the other's log odds only by its lead beyond this margin.
-SECOND_TAG_MARGIN = 1.0
+# A record often fits two typologies, such as mail theft and check washing. So the second's log odds
+# are those against the first, plus this margin and this share of its log odds against no topic.
+SECOND_TAG_MARGIN, SECOND_TAG_SHARE = 1.0, 0.25
 # In a window of more tokens, other sentences can hide the topic of one. Many sentences have many
 # chances, so each one's log odds are lowered.
 MAX_WHOLE_TOKENS, MIN_SENTENCE_TOKENS, SENTENCE_PENALTY = 80, 8, 1.0
@@ -126,7 +126,8 @@ def _offer_topics(entries: Array, sums: Array, scale: float, bias: float, incide
         sums[tag] = -(1 << 23)
         tag = find_best_tag(sums)
         second_topic = bias + scale * sums[tag]
-        _offer_tag(entries, tag, second_topic - max(topic - SECOND_TAG_MARGIN, 0), incident)
+        margin = SECOND_TAG_MARGIN + SECOND_TAG_SHARE * max(second_topic, 0)
+        _offer_tag(entries, tag, second_topic - max(topic - margin, 0), incident)
 
 
 @subroutine
