@@ -56,6 +56,14 @@ def test_unstated_and_uncited_records_keep_their_holder(tmp_path, party_filter, 
     assert {row.silo for row in list_rows(answer, party_filter)[0]} == expected
 
 
+def test_second_filter_names_the_members_that_the_first_omitted(tmp_path):
+    answer = ask_silos(tmp_path, [[VICTIM], ["suspect,cleared"]])
+    first = PartyFilter(roles=["suspect"]).filter_answer(answer)
+    second = PartyFilter(dispositions=["confirmed"]).filter_answer(first)
+    assert not second.matches
+    assert sorted(second.filter.omitted_silos) == sorted(answer.contributed)
+
+
 def test_screening_row_has_the_attributes(tmp_path):
     rows, _ = list_rows(ask_silos(tmp_path, [[SUSPECT]]))
     (row,) = csv.DictReader(format_table(rows).decode().splitlines())

@@ -2,6 +2,8 @@
 
 import hashlib
 from datetime import UTC, date, datetime
+from itertools import chain
+from random import Random
 
 import numpy as np
 import pytest
@@ -21,7 +23,7 @@ from tests.index.support import get_document_ids, get_text, open_collection, sea
 QUESTION = "grandparent scam"
 RECORD = (
     "A sobbing young man phoned the widow, saying he was her grandson and had been arrested. "
-    "She wired his lawyer the money for bail. The boy was at home."
+    "She gave a driver the cash for his bail. The boy was at home."
 )
 # BM25 ranks this first, since it is short and has more cues.
 CUE_LIST = "Attorney, courier, parents, nephew, niece, son and daughter verified the bond. No loss."
@@ -86,6 +88,52 @@ def test_tagged_record_precedes_those_with_more_cues(collection, padding):
     assert document_ids[0] == "record-0"
     assert reply["tag_scores"][0, 0] > max(reply["tag_scores"][0, 1:])
     assert "bail" in get_text(reply)
+
+
+@pytest.mark.parametrize("question", [QUESTION, "courier scam"])
+def test_record_of_two_typologies_matches_both(question):
+    silos = [[ROUTINE_NOTE] * 100 + texts for texts in ([RECORD], [])]
+    assert get_grades(ask_question(silos, question, True)) == {0: "match"}
+
+
+@pytest.mark.parametrize(
+    ("question", "record"),
+    [
+        ("SIM swap", "Number on profile was ported to a prepaid carrier."),
+        ("tech support scam", "A siren and a full-screen virus warning appeared."),
+        ("sextortion", "He exchanged intimate pictures and was threatened."),
+    ],
+)
+def test_short_record_in_other_words_is_a_possible_match(question, record):
+    others = ["Her grandson called.", "She bought a new phone.", "The screen was replaced."]
+    filler = [f"{ROUTINE_NOTE} Case {index}." for index in range(1000)]
+    answer = ask_question([filler + texts for texts in ([record], others)], question, True)
+    assert get_grades(answer) == {0: "possible"}
+    assert answer.citations[0].excerpt == record
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_tag_lists_follow_edits_removals_merges_and_restarts(tmp_path, seed):
+    random, texts, usable_ids = Random(seed), {}, set(map(str, range(60)))
+    for _ in range(4):
+        with open_collection(tmp_path) as collection:
+            for _ in range(6):
+                changes = {
+                    key: random.choice([RECORD, ROUTINE_NOTE, ROUTINE_NOTE])
+                    for key in random.sample(sorted(usable_ids), 8)
+                }
+                collection.add_documents([Document(*item) for item in changes.items()])
+                texts |= changes
+                retracted_id, deleted_id = random.sample(sorted(texts), 2)
+                collection.retract_documents([retracted_id])
+                collection.delete_documents([deleted_id])
+                usable_ids.remove(retracted_id)  # A retraction is permanent.
+                del texts[retracted_id], texts[deleted_id]
+                if random.random() < 0.3:
+                    collection.compact()
+                pages = [search_question(collection, page=page)[1] for page in range(1, 11)]
+                expected_ids = [key for key, text in texts.items() if text == RECORD]
+                assert sorted(chain(*pages)) == sorted(expected_ids)
 
 
 def test_retractions_and_dates_never_exhaust_a_list(collection):

@@ -155,3 +155,22 @@ def test_long_pattern_keeps_frequent_words_of_the_conduct():
     terms = parse_text(inventory + "The kiting review starts next week.").pattern.split()
     assert "kiting" in terms
     assert {"starts", "next", "week"}.isdisjoint(terms)
+
+
+@pytest.mark.parametrize(
+    ("question", "expected_names"),
+    [
+        ("Cash deposited in many states and quickly withdrawn", []),
+        ("Cash from narcotics sales deposited at ATMs", []),
+        ("Cash deposited in amounts under $10,000", []),
+        ("Cash is repeatedly paid into one account by strangers", []),
+        ("Bond posted for a grandson", []),
+        ("Price inflated on invoices", []),
+        ("Has anyone seen Cash?", ["Cash"]),
+        ("Cash deposited a check at our branch", ["Cash"]),
+        ("Price wired to account 4471902238", ["Price"]),
+        ("Young moved to Ohio", ["Young"]),
+    ],
+)
+def test_opening_object_of_a_scheme_is_no_surname(question, expected_names):
+    assert [each.name for each in parse_text(question).subjects if each.name] == expected_names

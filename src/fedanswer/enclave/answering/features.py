@@ -11,7 +11,12 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fedanswer.common.protocol.cells import CLEARED_TAG_SCORE, MAX_PHRASE_DISTANCE, TAG_SCORE_SCALE
+from fedanswer.common.protocol.cells import (
+    CLEARED_TAG_SCORE,
+    MAX_PHRASE_DISTANCE,
+    MIN_TAG_LOG_ODDS,
+    TAG_SCORE_SCALE,
+)
 from fedanswer.common.protocol.replies import Records
 from fedanswer.enclave.answering.statistics import (
     MAX_FITTED_PASSAGE_COUNT,
@@ -145,6 +150,13 @@ class PassageGroup:
             return np.zeros((1, 1), np.float32)
         scores: Floats = self.read_slots("tag_scores") / np.float32(TAG_SCORE_SCALE)
         return scores * (self.is_released & (self._lengths >= MIN_TAGGED_LENGTH))
+
+    @property
+    def is_short_report(self) -> NDArray[np.bool_]:
+        """Whether each passage has a probable tag, but is too short for `tag_scores`."""
+        is_probable = self.read_slots("tag_scores") >= -MIN_TAG_LOG_ODDS * TAG_SCORE_SCALE
+        is_short_report: NDArray[np.bool_] = is_probable & (self._lengths < MIN_TAGGED_LENGTH)
+        return is_short_report
 
     @cached_property
     def is_cleared(self) -> NDArray[np.bool_]:

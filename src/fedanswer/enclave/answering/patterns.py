@@ -195,6 +195,10 @@ def _grade_group(
     is_match |= is_phrase & is_rare & is_topic
     is_match &= ~(is_phrase & group.is_cleared)  # A review names the scheme that it rules out.
     is_listed |= is_match | is_complete
+    if group.has_cues:  # The model ignores a short passage's tag, which must not hide its holder.
+        is_listed |= group.is_short_report & (
+            features.cue_count + np.bitwise_count(equal_terms) > 1
+        )
     is_name = rarities >= MIN_NAME_RARITY
     name_terms = np.bitwise_or.reduce(term_bits * is_name, axis=1, keepdims=True)
     is_listed |= equal_terms * (name_terms == all_terms) > 0

@@ -58,7 +58,9 @@ class PartyFilter:
         result.matches = self.select_matches(answer)
         accepted_silos = {match.silo for match in result.matches}
         omitted = [match.silo for match in answer.matches if match.silo not in accepted_silos]
-        result.filter = AppliedFilter(sorted({*self.roles}), sorted({*self.dispositions}), omitted)
+        all_omitted = (answer.filter.omitted_silos if answer.filter else []) + omitted
+        roles, dispositions = sorted({*self.roles}), sorted({*self.dispositions})
+        result.filter = AppliedFilter(roles, dispositions, all_omitted)
         if omitted:
             result.text = (
                 f"The filter omits {len(omitted)} of {len(answer.matches)} listed members, whose "

@@ -69,6 +69,11 @@ def load_typology_names() -> frozenset[frozenset[str]]:
     return frozenset(name for typology in load_typologies() for name in typology.names)
 
 
+def is_typology_word(word: str) -> bool:
+    """Return whether an entry of the glossary has a form of `word`."""
+    return stem_word(word) in _index_typologies()[0]
+
+
 def _list_candidates(stems: frozenset[str]) -> list[Typology]:
     """Return the typologies that have a name in `stems`, or enough of them for a description."""
     bitmaps, names = _index_typologies()

@@ -1,8 +1,9 @@
 """Grades whether a candidate of the grammar is a name or a description."""
 
 import re
-from itertools import takewhile
+from itertools import dropwhile, islice, takewhile
 
+from fedanswer.member.glossary.typologies import is_typology_word
 from fedanswer.member.query.lexicon import Word, is_misspelling
 from fedanswer.member.query.log_odds import compute_log_odds, get_confidence
 from fedanswer.member.query.names import extend_name
@@ -27,6 +28,8 @@ def grade_names(question: Question, spans: list[Span], names: set[Span]) -> None
             span.confidence = Confidence.CERTAIN
         else:
             span.confidence = _grade_features(span, list_features(question, span, content))
+            if _opens_description(question, span, spans):
+                span.confidence = min(span.confidence, Confidence.TENTATIVE)
         if span.confidence >= Confidence.LIKELY and not question.is_narrative:
             extend_name(question, span)
 
@@ -48,6 +51,30 @@ def _grade_features(span: Span, features: set[str]) -> Confidence:
         return min(confidence, Confidence.TENTATIVE)  # Its words remain terms of the pattern.
     may_be_jargon = "lower_case" in features and not features & {"no_other_content", "any_name"}
     return min(confidence, Confidence.LIKELY) if may_be_jargon else confidence
+
+
+def _opens_description(question: Question, span: Span, spans: list[Span]) -> bool:
+    """Return whether `span` is a scheme's object that is also a surname: "Cash deposited in ...".
+
+    Its capital is only the sentence's, and its verb has no object, so it is no agent. An identifier
+    among `spans` may be that of a person.
+    """
+    word = span.tokens[0].word
+    if span.before or len(span.tokens) > 1 or question.is_narrative or "'" in span.tokens[0].text:
+        return False
+    if not (word.word_class == "common" and word.is_verb and is_typology_word(word.key)):
+        return False
+    values = [each for each in spans if not (each.is_name or each.kind in ("date", "amount"))]
+    if any(each.confidence >= Confidence.LIKELY for each in values):
+        return False
+    following = list(islice(dropwhile(_precedes_verb, span.after), 2))
+    is_link = ["preposition" in token.tags or token.key in ("and", "then") for token in following]
+    return any(is_link[:1]) or (any(is_link) and following[0].word.is_verb)
+
+
+def _precedes_verb(token: Token) -> bool:
+    is_adverb = token.key.endswith("ly") or "verb_prefix" in token.tags
+    return is_adverb or "auxiliary" in token.tags or token.key in ("that", "being", "been")
 
 
 def _has_name_form(span: Span) -> bool:
