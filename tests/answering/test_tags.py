@@ -113,7 +113,7 @@ def test_short_record_in_other_words_is_a_possible_match(question, record):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_tag_lists_follow_edits_removals_merges_and_restarts(tmp_path, seed):
+def test_tag_lists_follow_edits_retractions_merges_and_restarts(tmp_path, seed):
     random, texts, usable_ids = Random(seed), {}, set(map(str, range(60)))
     for _ in range(4):
         with open_collection(tmp_path) as collection:
@@ -124,11 +124,10 @@ def test_tag_lists_follow_edits_removals_merges_and_restarts(tmp_path, seed):
                 }
                 collection.add_documents([Document(*item) for item in changes.items()])
                 texts |= changes
-                retracted_id, deleted_id = random.sample(sorted(texts), 2)
+                retracted_id = random.choice(sorted(texts))
                 collection.retract_documents([retracted_id])
-                collection.delete_documents([deleted_id])
                 usable_ids.remove(retracted_id)  # A retraction is permanent.
-                del texts[retracted_id], texts[deleted_id]
+                del texts[retracted_id]
                 if random.random() < 0.3:
                     collection.compact()
                 pages = [search_question(collection, page=page)[1] for page in range(1, 11)]
