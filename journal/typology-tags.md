@@ -120,8 +120,6 @@ The distilled models lose what the chosen seeds had by luck. Against 0.4.0, clos
 off-topic questions 0.8% for 0.4%, `robocalls` 85/82 for 75/88, and SciFact 76% for 83%. Students of one ensemble differ by about as much, except on SciFact, which was not compared.
 Many errors of `composites` are patterns with cues of which a typology is only one part.
 
-The second tag's log odds are at most 1, even if it nearly ties with the first. A penalty by the lead alone is untried.
-
 ### Cost
 
 Tag lists replace the scan of the cues. A passage after the first gets no vectors and no excerpt if it has at most a third of the pattern's rarity, and a rarity of at most 20 in all.
@@ -137,3 +135,53 @@ CPU µs a pattern in the search kernel, with full excerpts, in a silo of 1,000 c
 
 What remains for a narrative is one dot product for each pair of a passage's word and a pattern's word, a third to a half of its time.
 The 3% of listed members without an excerpt all have text that may not be quoted. With compact cells, 2 to 24% are listed only by a later passage, which has no excerpt. Quoting the passage with the best features instead would save only a third of those.
+
+## Independent test
+
+### The second blind set
+
+`data/blind` was model-written before its writer had read any source, data or journal. It was run once, after the fixes below, and its errors are unread. Never fit to it.
+
+| | 12 x 1,000 | 120 x 1,000 | The same: listed | First ten | 12 x 120,000 | The same: released | Bank notes alone |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 50/71 | 39/49 | 62/22 | | 32/36 | | 31/57 |
+| Now | 84/85 | 75/74 | 88/38 | 85 | 62/50 | 82 | 80/92 |
+| Target | | 50/78 | | 75 | | 80 | 1.3 times the recall |
+
+**Precision misses by 4 points,** and no threshold on the members' order reaches 78% at 120 x 1,000. `unseen` and `g`, which have no hard negatives, have 78/89 and 74/89, and so overstate it by 15 points.
+
+### Lost holders
+
+170 records of `unseen` and `g` were placed among 24 members of 1,000 complaint passages, in five forms. The counts are of listed records, before the fix below.
+
+| Form | Both versions | Only 0.4.0 | Only now |
+|---|---|---|---|
+| Whole | 130 | 7 | 24 |
+| Between two complaints | 120 | 6 | 35 |
+| Followed by a routine closing sentence | 121 | 14 | 17 |
+| The first 20 words | 85 | 1 | 52 |
+| The first 12 words | 28 | 24 | 15 |
+
+- **Terse notes were lost.** The model ignores the tag of a passage of under 14 terms, and had learnt to rely on tags. A probable tag beside two words or cues now lists such a passage.
+  Listed recall of the first 12 words rose from 24 to 56 on `unseen`, and from 27 to 52 on `g`; 0.4.0 has about 30. Among 24,000 short sentences, it lists 0 to 0.7 more wrong members.
+  With one cue it would have 68 and 61, and about 2 more wrong members.
+- **A record of two typologies lost the second.** A grandparent scam with a courier had log odds 12 as the latter, and -0.1 as the former, so it was only a possible match, behind a list of cues.
+  The second tag now keeps a quarter of its own log odds, and that record has 3.3. No figure for matches changed on seven sets; no other share was tried.
+- **`Cash deposited in many states` asked for a person named Cash.** An opening word of the glossary is no name if a preposition follows it or its verb, and the question has no identifier.
+  The cost is that `Price wired to Dubai` is a pattern.
+- No fault was found in tag lists under random edits, retractions, merges and restarts, or after opening an index of 0.4.0. Nor did the role filter wrongly omit any of 370 omitted members in 200 random answers.
+
+The committed models are `fit`'s at `b0ce9312`, with the two cue models distilled again from the same examples after two anchors were added; the whole command was not repeated.
+They were not refitted for the second tag's new score, so `fit` now writes the same `tags.bin` but other models.
+
+### The regressions against 0.4.0 remain
+
+| Held-out halves | Close descriptions | `composites` | Their near misses | `variants` | Off-topic matches | `retellings` | SciFact |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 92.8/97.2 | 96.4/99.6 | 14.6% | 98.9/92.8 | 5 | 80/96 | 83% |
+| Committed | 90.2/98.0 | 96.3/96.8 | 18.8% | 99.1/95.0 | 9 | 82/97 | 76% |
+| With 0.4.0's two models without cues | 91.4/97.9 | 96.3/96.9 | 16.7% | 99.1/93.8 | 7 | 72/98 | 76% |
+| The model without cues grades a passage whose `phrase_weight` exceeds 1.2 | 89.3/98.0 | 95.5/99.4 | 12.5% | | | | |
+
+Restoring the old models undoes no regression in full, so the guess above that the refit cost SciFact is wrong. The last row is the best for `composites` of 16 such rules, chosen on the same 48 questions.
+All that helped `composites` left close descriptions as they were or worse, and they evaluate two networks. Neither option was kept.
