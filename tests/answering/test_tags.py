@@ -115,6 +115,7 @@ def test_short_record_in_other_words_is_a_possible_match(question, record):
 @pytest.mark.parametrize("seed", range(3))
 def test_tag_lists_follow_edits_retractions_merges_and_restarts(tmp_path, seed):
     random, texts, usable_ids = Random(seed), {}, set(map(str, range(60)))
+    plans = [create_plan(parse_question(QUESTION), page) for page in range(1, 11)]
     for _ in range(4):
         with open_collection(tmp_path) as collection:
             for _ in range(6):
@@ -130,7 +131,9 @@ def test_tag_lists_follow_edits_retractions_merges_and_restarts(tmp_path, seed):
                 del texts[retracted_id]
                 if random.random() < 0.3:
                     collection.compact()
-                pages = [search_question(collection, page=page)[1] for page in range(1, 11)]
+                # One batch has one snapshot. A background merge reorders records of equal scores.
+                reply = search_plans(collection, plans)
+                pages = [get_document_ids(collection, reply, index) for index in range(len(plans))]
                 expected_ids = [key for key, text in texts.items() if text == RECORD]
                 assert sorted(chain(*pages)) == sorted(expected_ids)
 
