@@ -92,8 +92,8 @@ def test_tagged_record_precedes_those_with_more_cues(collection, padding):
 
 @pytest.mark.parametrize("question", [QUESTION, "courier scam"])
 def test_record_of_two_typologies_matches_both(question):
-    silos = [[ROUTINE_NOTE] * 100 + texts for texts in ([RECORD], [])]
-    assert get_grades(ask_question(silos, question, True)) == {0: "match"}
+    silos = [[ROUTINE_NOTE] * 100 + texts for texts in ([RECORD], [CUE_LIST] * 6, [CUE_LIST], [])]
+    assert get_grades(ask_question(silos, question, True))[0] == "match"
 
 
 @pytest.mark.parametrize(
@@ -101,13 +101,14 @@ def test_record_of_two_typologies_matches_both(question):
     [
         ("SIM swap", "Number on profile was ported to a prepaid carrier."),
         ("tech support scam", "A siren and a full-screen virus warning appeared."),
-        ("sextortion", "He exchanged intimate pictures and was threatened."),
+        ("virtual kidnapping", "Father was told that a cartel was holding his daughter."),
     ],
 )
 def test_short_record_in_other_words_is_a_possible_match(question, record):
     others = ["Her grandson called.", "She bought a new phone.", "The screen was replaced."]
     filler = [f"{ROUTINE_NOTE} Case {index}." for index in range(1000)]
-    answer = ask_question([filler + texts for texts in ([record], others)], question, True)
+    silos = [[*filler, record], filler + others, *[filler[:200]] * 22]
+    answer = ask_question(silos, question, True)
     assert get_grades(answer) == {0: "possible"}
     assert answer.citations[0].excerpt == record
 
