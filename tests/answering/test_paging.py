@@ -66,8 +66,19 @@ def test_match_after_passages_that_are_no_match_is_announced(tmp_path, first):
     with open_collection(tmp_path) as collection:
         import_texts(collection, [first, "Waxing.", "Waxing.", filler * 20 + match])
         pages = list(list_pages(collection, parse_question("check waxing")))
+    assert pages[0].citations[0].excerpt == first
     assert all(each.is_partial for each in pages[0].citations[1:])
     assert [[each.is_partial for each in page.citations] for page in pages[1:]] == [[False]]
+
+
+@pytest.mark.parametrize("first", ["We confirmed check washing.", "It was not check washing."])
+def test_match_of_a_typology_is_cited_once_on_some_page(tmp_path, first):
+    match, filler = "We confirmed check washing again.", "The branch reviewed routine paperwork. "
+    with open_collection(tmp_path) as collection:
+        import_texts(collection, [first, "Washing.", "Washing.", filler * 20 + match])
+        pages = list(list_pages(collection, parse_question("check washing")))
+    citations = [each for page in pages for each in page.citations]
+    assert [each.is_partial for each in citations if match in (each.excerpt or "")] == [False]
 
 
 @pytest.mark.parametrize(("record_count", "expected_notice_count"), [(29, 0), (31, 1)])

@@ -92,7 +92,10 @@ def test_tagged_record_precedes_those_with_more_cues(collection, padding):
 
 @pytest.mark.parametrize("question", [QUESTION, "courier scam"])
 def test_record_of_two_typologies_matches_both(question):
-    silos = [[ROUTINE_NOTE] * 100 + texts for texts in ([RECORD], [CUE_LIST] * 6, [CUE_LIST], [])]
+    silos = [
+        [ROUTINE_NOTE] * 100 + texts
+        for texts in ([RECORD], [RECORD, *[CUE_LIST] * 5], [CUE_LIST], [])
+    ]
     assert get_grades(ask_question(silos, question, True))[0] == "match"
 
 
