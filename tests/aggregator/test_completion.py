@@ -120,6 +120,31 @@ async def test_late_first_answer_omits_a_silo_that_was_superseded_during_its_wai
     assert (result.code, result.silos) == ("quorum_not_met", ["bank-1", "bank-2"])
 
 
+@pytest.mark.parametrize(("age_s", "expected_read_count"), [(30, 0), (90, 1)])
+async def test_second_answer_shares_only_a_recent_fence_read(
+    monkeypatch, age_s, expected_read_count
+):
+    monkeypatch.setattr(completion, "LARGE_ROSTER_FENCE_AGE_S", 60)
+    service, late = Service(LARGE_COUNT), LARGE_COUNT - 1
+    monkeypatch.setattr(fences, "time", SimpleNamespace(monotonic=lambda: time.monotonic() - age_s))
+    answer = await service.save_first(*range(late))
+    service.send_replies(answer.first.batch, late)
+    service.store.read_count = 0
+    await service.complete_batch(answer.first.batch, answer.saved)
+    assert service.store.read_count == expected_read_count
+
+
+async def test_supplement_of_a_batch_of_any_size_is_padded_in_time(monkeypatch):
+    monkeypatch.setattr(completion, "MAX_SMALL_BATCH_QUERIES", 0)
+    monkeypatch.setattr(completion, "COMPOSITION_TICK_S", 0.1)
+    service, late = Service(LARGE_COUNT), LARGE_COUNT - 1
+    answer = await service.save_first(*range(late))
+    service.send_replies(answer.first.batch, late)
+    started_at_s = time.monotonic()
+    assert (await service.complete_batch(answer.first.batch, answer.saved)).supplement
+    assert time.monotonic() - started_at_s > 0.09
+
+
 async def test_clock_that_is_set_back_does_not_hide_a_takeover(monkeypatch):
     service = Service()
     service.chain.policies = [replace(service.chain.current, grace_period_ms=60_000)]

@@ -179,6 +179,8 @@ class Completer:
                 _refuse_unfinished(group, error)
             if len(batch.queries) <= MAX_SMALL_BATCH_QUERIES:
                 tick_s = max(tick_s, compute_composition_tick_s(batch))
+            elif any(each.supplement for each in group):  # The host can choose its only silo.
+                tick_s = max(tick_s, COMPOSITION_TICK_S)
         if not by_second:
             return None
         if tick_s:
