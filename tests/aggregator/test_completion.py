@@ -69,15 +69,18 @@ class Service(Harness):
         self.completer = Completer(enclave, self.store, key_manager, Metrics(), mock.Mock())
         self.late_replies = LateReplies(self.completer)
 
-    def send_question(self, *silos):
+    def admit_query(self):
         query = create_query()
         query.responder, query.append_count = mock.Mock(), self.completer.fences.append_count
         query.responder.host_request.payload = bytes(SESSION_HEADER_BYTES + 1024)
-        self.send_replies(batch := self.send_batch(query), *silos)
+        return query
+
+    def send_question(self, *silos):
+        self.send_replies(batch := self.send_batch(self.admit_query()), *silos)
         return batch
 
-    async def complete_batch(self, batch, previous=None):
-        answer = Completion(batch, batch.queries[0], "grace_period", previous)
+    async def complete_batch(self, batch, previous=None, index=0):
+        answer = Completion(batch, batch.queries[index], "grace_period", previous)
         await self.completer.complete_query(answer)
         return answer
 
@@ -145,6 +148,48 @@ async def test_supplement_of_a_batch_of_any_size_is_padded_in_time(monkeypatch):
     assert time.monotonic() - started_at_s > 0.09
 
 
+async def test_save_between_two_queries_of_a_batch_is_no_fence_read():
+    service = Service()
+    service.chain.policies = [replace(service.chain.current, grace_period_ms=60_000)]
+    earlier = service.admit_query()
+    await service.save_first(0, 1, 2)
+    service.store.new_fences["bank-1"] = Boot(2, bytes(32))
+    service.send_replies(batch := service.send_batch(earlier, service.admit_query()), 0, 1, 2)
+    answer = await service.complete_batch(batch, index=1)
+    assert list_outcomes(answer.result)[1] == Outcome.SUPERSEDED
+
+
+async def test_queries_of_one_batch_are_supplemented_with_their_own_late_silos():
+    service, late = Service(LARGE_COUNT), LARGE_COUNT - 2
+    batch = service.send_batch(service.admit_query(), service.admit_query())
+    service.send_replies(batch, *range(late))
+    firsts = [await service.complete_batch(batch)]
+    service.send_replies(batch, late)
+    firsts.append(await service.complete_batch(batch, index=1))
+    service.send_replies(batch, late + 1)
+    for index, expected_silos in enumerate([[late, late + 1], [late + 1]]):
+        second = await service.complete_batch(batch, firsts[index].result, index)
+        findings = decode_message(second.result.record, AnswerRecord).late
+        assert findings.silos == expected_silos
+        assert len(findings.findings.grades) == -(-3 * len(expected_silos) // 4)
+
+
+async def test_repeated_search_of_a_large_roster_is_composed_whole():
+    service, late = Service(LARGE_COUNT), LARGE_COUNT - 1
+    first = await service.save_first(*range(late))
+    second = await service.complete_batch(service.send_question(*range(LARGE_COUNT)), first.saved)
+    assert (set(list_outcomes(second.result)), second.supplement) == ({Outcome.CONTRIBUTED}, b"")
+
+
+async def test_supplement_gets_no_further_supplement():
+    """It would replace the findings of the silos that the first one added."""
+    service = Service(6)
+    first = await service.save_first(0, 1, 2, 3)
+    second = await service.complete_batch(service.send_question(1, 2, 3, 4), first.saved)
+    third = await service.complete_batch(service.send_question(1, 2, 3, 5), second.result)
+    assert second.supplement and third.result is second.result
+
+
 async def test_clock_that_is_set_back_does_not_hide_a_takeover(monkeypatch):
     service = Service()
     service.chain.policies = [replace(service.chain.current, grace_period_ms=60_000)]
@@ -187,7 +232,8 @@ async def test_second_answers_of_a_large_roster_are_small_and_share_a_save():
         saved = second.result
         assert list_outcomes(saved) == [Outcome.CONTRIBUTED] * LARGE_COUNT
         record, capacity = await fetch_record(service.store, KEYS, saved.answer_id)
-        assert (record, len(record) <= capacity) == (saved.record, True)
+        _, first_capacity = await fetch_record(service.store, KEYS, answer.saved.answer_id)
+        assert (record, capacity) == (saved.record, first_capacity + len(second.supplement))
         assert decode_message(record, AnswerRecord).previous_answer_id == answer.saved.answer_id
         assert answer.pad_result(second, has_record=False)[0] == saved
         response, _ = answer.pad_result(second, has_record=True)

@@ -141,3 +141,15 @@ async def test_each_root_gets_the_grades_and_boots_of_exactly_its_allowed_silos(
             for replies in (batch.replies, table)
         )
         assert received == expected
+
+
+async def test_reply_that_two_leaves_report_together_counts_once():
+    harness = Harness(SILO_COUNT, ["code"] * 2)
+    batch = harness.send_batch()
+    leaf = harness.root.router.leaves[harness.peer_links[harness.nodes[0], harness.nodes[1]]]
+    silo = int(np.flatnonzero(batch.leaf_numbers == leaf.number)[0])
+    harness.root._abandon_link(leaf, f"bank-{silo}", time.monotonic())
+    harness.run_ticks()
+    assert len(harness.list_deliveries(batch, silo)) == 2
+    harness.send_replies(batch, silo)
+    assert (batch.collector.pending_count, batch.collector.served_count) == (SILO_COUNT - 1, 1)

@@ -152,6 +152,18 @@ async def test_second_answer_needs_a_challenge_or_a_later_batch_with_a_quorum(
     await asking
 
 
+async def test_only_a_later_batch_confirms_a_fetch_on_a_large_roster():
+    aggregator = create_aggregator(harness := Harness(260))
+    aggregator._freshness = harness.nodes[0].sessions.freshness
+    harness.send_replies(harness.send_batch(), *range(259))
+    reading = asyncio.create_task(Aggregator._prepare_read(aggregator, "bank-259"))
+    await asyncio.sleep(0)
+    assert not reading.done()
+    harness.send_replies(batch := harness.send_batch(), *range(259))
+    await reading
+    aggregator._authenticator.record_confirmed_time.assert_called_once_with(batch.timestamp_s)
+
+
 async def test_query_counts_the_appends_that_started_before_it():
     aggregator = create_aggregator(harness := Harness())
     aggregator._completer.fences.append_count = 7

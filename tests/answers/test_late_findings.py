@@ -81,6 +81,18 @@ def test_any_late_replies_add_their_members_and_remove_nothing(query, max_byte, 
     assert (second.previous_answer_id, bool(second.text)) == ("i" * 80, True)
 
 
+def test_late_silo_is_graded_on_the_statistics_of_all():
+    """All silos send the same reply, so they have one grade."""
+    query = Query(pattern="courier cash bail")
+    batch, grade_sets = PlanBatch([create_plan(query)], 3), []
+    for seed in range(40):
+        table = create_random_table(batch, 301, 255, seed)
+        table.cells[:], table.cells[:, 0] = table.cells[1], Outcome.CONTRIBUTED
+        _, second, _ = compose_answers(query, batch, table, table.get_outcomes(), [7])
+        grade_sets.append({list_grades(second).get(f"bank-{n}", [None])[0] for n in (7, 8)})
+    assert {len(each) for each in grade_sets} == {1} and len(set.union(*grade_sets)) > 1
+
+
 def test_late_citations_follow_their_grade_and_share_an_equal_excerpt():
     replies = Replies(LOOKUP, 5)
     texts = ["first", "possible", "late", "first", "late possible"]
