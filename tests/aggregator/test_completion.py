@@ -12,7 +12,9 @@ from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.boot import Boot
+from fedanswer.common.protocol.cells import HEAD_DTYPE
 from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.grades import SiloFlag
 from fedanswer.common.protocol.requests import SESSION_HEADER_BYTES, AnswerRecord
 from fedanswer.common.protocol.supplements import join_records, read_supplement
 from fedanswer.common.replication.messages import Acknowledgment
@@ -61,8 +63,8 @@ class MemoryStore:
 
 
 class Service(Harness):
-    def __init__(self, member_count=3):
-        super().__init__(member_count, grace_period_ms=0)
+    def __init__(self, member_count=3, grace_period_ms=0):
+        super().__init__(member_count, grace_period_ms=grace_period_ms)
         self.store = MemoryStore()
         enclave = SimpleNamespace(chain=self.chain, measurement="code", keys=PrivateKeys.generate())
         key_manager = SimpleNamespace(can_save=True, keys=KEYS)
@@ -149,8 +151,7 @@ async def test_supplement_of_a_batch_of_any_size_is_padded_in_time(monkeypatch):
 
 
 async def test_save_between_two_queries_of_a_batch_is_no_fence_read():
-    service = Service()
-    service.chain.policies = [replace(service.chain.current, grace_period_ms=60_000)]
+    service = Service(grace_period_ms=60_000)
     earlier = service.admit_query()
     await service.save_first(0, 1, 2)
     service.store.new_fences["bank-1"] = Boot(2, bytes(32))
@@ -174,6 +175,23 @@ async def test_queries_of_one_batch_are_supplemented_with_their_own_late_silos()
         assert len(findings.findings.grades) == -(-3 * len(expected_silos) // 4)
 
 
+async def test_supplement_omits_a_silo_that_was_superseded_after_another_querys_supplement():
+    service, late = Service(LARGE_COUNT), LARGE_COUNT - 2
+    batch = service.send_batch(service.admit_query(), service.admit_query())
+    service.send_replies(batch, *range(late))
+    firsts = [(await service.complete_batch(batch, index=index)).result for index in range(2)]
+    service.send_replies(batch, late, late + 1)
+    heads = batch.replies.view_items(HEAD_DTYPE)
+    heads["silo_flags"][batch.replies.cell_offsets[:2], late] = SiloFlag.STALE
+    has_findings = []
+    for index, first in enumerate(firsts):
+        second = await service.complete_batch(batch, first, index)
+        record = decode_message(second.result.record, AnswerRecord)
+        has_findings.append(any(record.late.findings.grades))
+        service.store.new_fences[f"bank-{late}"] = Boot(2, bytes(32))
+    assert has_findings == [True, False]
+
+
 async def test_repeated_search_of_a_large_roster_is_composed_whole():
     service, late = Service(LARGE_COUNT), LARGE_COUNT - 1
     first = await service.save_first(*range(late))
@@ -191,8 +209,7 @@ async def test_supplement_gets_no_further_supplement():
 
 
 async def test_clock_that_is_set_back_does_not_hide_a_takeover(monkeypatch):
-    service = Service()
-    service.chain.policies = [replace(service.chain.current, grace_period_ms=60_000)]
+    service = Service(grace_period_ms=60_000)
     monkeypatch.setattr(fences, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 100))
     await service.save_first(0, 1, 2)
     monkeypatch.setattr(fences, "time", time)

@@ -6,7 +6,12 @@ import pytest
 
 from benchmarks.reply_records import create_table
 from fedanswer.common.protocol.answer import Outcome
-from fedanswer.common.protocol.cells import get_subject_capacity
+from fedanswer.common.protocol.cells import (
+    SIZE_CLASSES,
+    get_features_dtype,
+    get_subject_capacity,
+    list_cell_layouts,
+)
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.findings import MAX_EXCERPTS, LateFindings, get_findings_capacity
 from fedanswer.common.protocol.grades import Grade
@@ -85,9 +90,14 @@ def test_late_silo_is_graded_on_the_statistics_of_all():
     """All silos send the same reply, so they have one grade."""
     query = Query(pattern="courier cash bail")
     batch, grade_sets = PlanBatch([create_plan(query)], 3), []
+    [size_class] = batch.size_classes
+    dtype = get_features_dtype(SIZE_CLASSES[size_class][0], 3)
     for seed in range(40):
         table = create_random_table(batch, 301, 255, seed)
         table.cells[:], table.cells[:, 0] = table.cells[1], Outcome.CONTRIBUTED
+        features = table.view_items(dtype)[list_cell_layouts(3)[size_class].features_offset]
+        features["passage_count"], features["total_length"] = 1000, 40_000
+        features["passage_frequencies"], features["term_rarities"] = [0, 2, 600][seed % 3], 128
         _, second, _ = compose_answers(query, batch, table, table.get_outcomes(), [7])
         grade_sets.append({list_grades(second).get(f"bank-{n}", [None])[0] for n in (7, 8)})
     assert {len(each) for each in grade_sets} == {1} and len(set.union(*grade_sets)) > 1
