@@ -82,3 +82,29 @@ A batch of up to four queries is padded to a tick of 5 ms. `python -m journal.ex
 | Of 32 words | 8.2 | 8.5 | 14.3 | 17 |
 
 The tick now follows the roster and the size classes. In two busier runs 30% still fitted, but all members took up to 1.2 ticks. So a slow machine can show that nearly everybody is a holder.
+
+## The independent check
+
+A model that had not written supplements, shared fence reads or excerpt slots read them, and then tested them. It found no wrong holder or grade, and no retracted record. Reading found these, and each now has a test.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| P4 depended on the host's clock. After that was set back, an earlier save counted as a query's fence read. | Saves and queries were ordered by `time.monotonic` | They are ordered by a count of appends. The clock only adds reads for late answers. |
+| A batch confirmed a read although all silos but one had rejected its policy or time | One silo's exhausted limit makes every reply count toward `has_quorum` | Only outcomes that follow a silo's acceptance count |
+| A supplement's duration showed whether its only silo held a subject: 397 µs against 343 at the median, in a batch of six, and the middle 80% did not overlap. The host can choose that silo by delaying it. | Only batches of up to four queries were padded | Every supplement is |
+| A possible match that `excerpt_silos` named lost its only excerpt to other members' third ones | The merge ranked by grade first | Each member's first excerpt precedes any second |
+| Holders without an excerpt took a leaf's slots from holders with one | An unused passage slot holds the spelling, which was read as `text_ends` | Only used slots count |
+| A modified client could add a new search to an answer with another purpose or case | A supplement keeps the first record's audit fields | A repeat must have both unchanged |
+
+On 270 real silos of about nine documents, with three leaves and three roots on 4 CPUs:
+
+| Test | Result |
+|---|---|
+| 15 second answers with 4 to 47 late silos, and 4 repeats after a root's death | Holders and grades equalled those of `wait_for_all`. Fetches, receipts, references and second pages were right. |
+| 465 lookups, 93 of them after a retraction, while each aggregator paused and two died | None wrong or refused, and all complete within 3 s |
+| A key rotation, and a late silo's suspension, between the two answers | The supplement was fetched, and omitted the suspended silo |
+| 24 fetches by revoked readers, half while their silo was paused | All refused |
+| 180 questions with two measurements, most with four silos' vetoes | No silo contributed to code that it had vetoed |
+
+The last run gave the client 1.5 s to learn its own member's veto, where the manual allows a minute, so only the simulation tested an asker's veto. That is `test_large_roster_faults.py`, whose first form passed with 300 seeds and 2,332 batches.
+Of 19 removed safeguards, ten failed none of these mechanisms' tests. Eight now do. The other two choose among a batch's compositions, and among the batches of one save.

@@ -7,6 +7,7 @@ import pytest
 from benchmarks.reply_records import create_table
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.cells import (
+    HEAD_DTYPE,
     SIZE_CLASSES,
     get_features_dtype,
     get_subject_capacity,
@@ -86,21 +87,24 @@ def test_any_late_replies_add_their_members_and_remove_nothing(query, max_byte, 
     assert (second.previous_answer_id, bool(second.text)) == ("i" * 80, True)
 
 
-def test_late_silo_is_graded_on_the_statistics_of_all():
-    """All silos send the same reply, so they have one grade."""
-    query = Query(pattern="courier cash bail")
-    batch, grade_sets = PlanBatch([create_plan(query)], 3), []
-    [size_class] = batch.size_classes
+@pytest.mark.parametrize(("frequency", "is_partial"), [(1, False), (10**6, True)])
+def test_late_silo_is_graded_on_the_statistics_of_all(frequency, is_partial):
+    """It holds the exact phrase, whose words occur in `frequency` passages of each other silo."""
+    query = Query(pattern="cash deposit")
+    batch = PlanBatch([create_plan(query)], 3)
+    [size_class], table = batch.size_classes, create_random_table(batch, 301, 0)
     dtype = get_features_dtype(SIZE_CLASSES[size_class][0], 3)
-    for seed in range(40):
-        table = create_random_table(batch, 301, 255, seed)
-        table.cells[:], table.cells[:, 0] = table.cells[1], Outcome.CONTRIBUTED
-        features = table.view_items(dtype)[list_cell_layouts(3)[size_class].features_offset]
-        features["passage_count"], features["total_length"] = 1000, 40_000
-        features["passage_frequencies"], features["term_rarities"] = [0, 2, 600][seed % 3], 128
-        _, second, _ = compose_answers(query, batch, table, table.get_outcomes(), [7])
-        grade_sets.append({list_grades(second).get(f"bank-{n}", [None])[0] for n in (7, 8)})
-    assert {len(each) for each in grade_sets} == {1} and len(set.union(*grade_sets)) > 1
+    features = table.view_items(dtype)[list_cell_layouts(3)[size_class].features_offset]
+    features["passage_count"], features["total_length"] = 10**6, 40 * 10**6
+    features["passage_frequencies"], features["term_rarities"] = frequency, 128
+    features["passage_frequencies"][7], slot = 1, features["slots"][7, :1]
+    slot["lengths"], slot["term_frequencies"], slot["term_similarities"] = 40, 1, 255
+    slot["term_positions"] = range(8)
+    heads = table.view_items(HEAD_DTYPE)[0]
+    heads["outcomes"], heads["slot_counts"][7] = Outcome.CONTRIBUTED, 1
+    _, second, whole = compose_answers(query, batch, table, table.get_outcomes(), [7])
+    expected = {get_chain(301).current.member_names[7]: (is_partial, [])}
+    assert list_grades(second) == list_grades(whole) == expected
 
 
 def test_late_citations_follow_their_grade_and_share_an_equal_excerpt():
