@@ -99,4 +99,16 @@ Bulk lookups were held by their clients for up to 60 s, while investigators' que
 ## The question for the sixth run
 
 Resends now have a bound, and the tick is 100 ms again. **On machines that the operator has to itself, does the release meet the target, under all six events?**
-The cluster has five spare machines. A short CPU load measures each machine's steal, the operator gets the quietest twelve, and the five noisiest are dropped. The build has no sampler.
+The cluster has spare machines. A short CPU load measures each machine's steal, the operator gets the quietest, and the noisiest are dropped. The build has no sampler.
+
+## The sixth run
+
+Commit `b7322318`. Of 68 machines, seven with 38 to 71% steal were dropped, and the operator got twelve with 0 to 11%. That did not last: in the second load, its worst machine had 26 to 54% in every 5 s. So the question stays open.
+[The breakdown](time-breakdown.md#with-bounded-resends) has the phases, and [the manual](../docs/performance.md#2700-members) the results.
+
+- Without events there was no resend and no refusal, on hosts about as noisy as the fifth run's silo machines.
+- The widely held account adds 270 queries/s to a burst. It and the provider's outage were the only windows with refusals. Both had heavy steal at the operator, and roots gave up leaves 437 times in the run. Which fault caused which refusal was not traced.
+- A leaf's pause had a p99 of 1.7 s and its death 1.2 s, against 0.7 and 0.5 in the fourth run. Here both fell in a burst, and there neither did. The longer timeouts that ended the resends add to it.
+- Two questions about a company failed the check, in both of their answers. Their full matches were all right. By the checker's rule, one of about 140 possible matches of similar names then had no reason.
+- 42 answers of 420,000 had a possible match whose excerpt shares no word with the question.
+- The cold start was not measured again. The first machine checked the histories for longer than the others waited for it, which the benchmark now prevents.

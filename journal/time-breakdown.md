@@ -82,3 +82,44 @@ A run of 40 s before it, while three of the operator's machines had 30 to 40% st
 
 **The machines now mostly wait, for each other.** One tick for all makes every phase a burst: 60 silos wake on 8 cores, each hop moves a tick's bytes at once, and a leaf builds 30 reports in 25 ms. 13% of the sections missed their leaf's tick, which costs 100 ms.
 The last were again the silos of two machines with over 50% steal. They stayed more than 2.5 s behind, which is the likely reason why only 47% of the answers were complete within 3 s.
+
+## With bounded resends
+
+Commit `b7322318`: 22 leaves, 28 roots and 5 stores, and 60 silos on each of 45 machines. One run of 40 s at 1,000 queries/s from cold clients, without events.
+**p50 was 409 ms and p99 763 ms, which is 9 times the limit.** Nothing was refused or resent, and 99.87% of the answers were complete within 3 s.
+
+| Phase, ms | p50 | p90 | p99 | p99 in 145 s with six events |
+|---|---|---|---|---|
+| In the root's queue, a batch's oldest query | 81 | 97 | 117 | 167 |
+| From the send until the first silo has replied | 181 | 231 | 249 | 334 |
+| Until half have | 193 | 247 | 341 | 753 |
+| Until 90% have | 235 | 343 | 485 | over 2,000 |
+| From the quorum (206) until the wait ends: the long tail | 39 | 129 | 220 | 768 |
+| Composition | 12 | 32 | 56 | 59 |
+| Save | 13 | 33 | 71 | 346 |
+| In the root, in all | 350 | 488 | 500 to 1,000 | over 2,000 |
+| Within the above, a batch's arrival at a silo, beyond the link's minimum | 36 | 139 | 246 | over 1,000 |
+| A silo's work on it; its log's write | 8; 5 | 34; 27 | 129; 95 | 87; 66 |
+
+| Median machine, % of its CPUs | Computing | Kernel and sending | Disk | Steal (worst machine) | Idle |
+|---|---|---|---|---|---|
+| Roots and leaves | 19 | 18 | 0 | 11 (17) | 53 |
+| The same, with a store | 20 | 21 | 1 | 4 (9) | 53 |
+| Silos | 19 | 9 | 3 | 11 (45) | 57 |
+| Coordinators | 10 | 16 | 0 | 32 | 42 |
+| Clients | 19 | 6 | 0 | 9 (37) | 63 |
+
+The median root was 42% busy, a leaf 30% and a store 41%. Aggregators used 18 cores, against 33 before, and silos 92 against 144. The last silos were again those of machines with 35 to 65% steal, where a batch took 27 ms at p50 instead of 8.
+
+## What stands in the way
+
+Nothing is saturated, so less work for each process would gain little. The machines wait for each other.
+
+| Obstacle | Measurement | What to try |
+|---|---|---|
+| A leaf holds its first report for its slower silos | The typical silo's reply needs about 110 ms: 25 of offset, 40 of round trip, 36 of arrival and 8 of work. The first report arrives after 181, and half of all replies 12 ms later. | Report at a share of a leaf's silos. Give a leaf the silos of few machines, so that a slow machine delays few leaves. |
+| The tick | 50 ms on average and 100 at p99. 9% of the sections miss their leaf's tick, and wait another. | Roots and leaves now have the CPU time for 60 ms. [The fifth run](national-runs.md#the-fifth-run) tried that while it collapsed, so it is unmeasured. |
+| Steal | In every 5 s, some silo machine lost 36 to 65% of its CPUs. The generator's own lag had a p99 of 99 ms, which counts as latency. | Dedicated machines. A real member does not share 8 cores with 59 others. |
+| The first answer is already early | It lacks 2.7% of the healthy silos on average, and every query needs a second answer | Any longer wait raises p99. |
+| A root's pause or death loses its late replies | On one machine, most incomplete answers at those faults were of questions asked in the 2 s before | A repeat that fits in the rest of the 3 s |
+| Overload during a fault | The widely held account and the provider's outage, each in a burst, had a p99 of 3.1 and 3.8 s, and 1% refusals | Not traced. Roots gave up leaves 437 times, so start there. |

@@ -109,7 +109,8 @@ def print_breakdowns(breakdowns: Mapping[str, TimeBreakdown]) -> None:
     print_stages(Counts({k: n for each in breakdowns.values() for k, n in each.counts.items()}))
     machines, processes = defaultdict(list), defaultdict(list)
     for breakdown in breakdowns.values():
-        machines["+".join(sorted(breakdown.process_shares)) or "client"].append(breakdown)
+        roles = "+".join(sorted(breakdown.process_shares)) or "clients or restarted nodes"
+        machines[roles].append(breakdown)
         for role, shares in breakdown.process_shares.items():
             processes[role] += shares
     for roles, group in machines.items():

@@ -194,11 +194,14 @@ class Participant:
             )
             for name, history in files.items():
                 (history_directory / Path(name).name).write_bytes(history)
+        is_kept = True
         if self.peers.is_first:
             print_breakdowns(breakdowns)
             history = read_history(history_directory)
             self._print_incomplete_hosts(history)
-            sys.exit(0 if print_figures(history, self.consortium, options) else 1)
+            is_kept = print_figures(history, self.consortium, options)
+        self.peers.wait_for_all()  # The check can take longer than the next command waits.
+        sys.exit(0 if is_kept else 1)
 
     def _print_incomplete_hosts(self, history: Sequence[Event]) -> None:
         """Count the incomplete answers that lack a silo of each host, which never had an outage."""
