@@ -185,3 +185,17 @@ def test_incompressible_excerpts_of_requested_silos_fit_the_record():
             silo, [0], replies.generator.integers(33, 127, 700, "u1").tobytes().decode()
         )
     assert len(list_excerpts(replies.compose_answer(excerpt_silos=range(290, 300)))) > 3
+
+
+@pytest.mark.parametrize(
+    "holder_count",
+    [100, pytest.param(200, marks=pytest.mark.xfail(strict=True, reason="docs/known-issues.md"))],
+)
+def test_every_possible_match_has_its_reasons(holder_count):
+    replies = Replies(Query(subjects=[Subject(name="Harbor Trading LLC")]), holder_count)
+    for silo in range(holder_count):
+        spelling = f"Harbor {replies.generator.bytes(4).hex()} Trading LLC"
+        replies.add_subject(silo, 0, Grade.POSSIBLE, reasons=1, spelling=spelling)
+        replies.add_passage(silo, [0], f"A wire went to {spelling}.")
+    reasons = [match.subjects[0].reasons for match in replies.compose_answer().matches]
+    assert reasons == [["variant_spelling"]] * holder_count
