@@ -144,3 +144,53 @@ and at least three of the words were rare. The thousands of documents with one w
 The machine's CPUs waited 23, 9 and 102 s for their host in the three rounds. Since the runs at `66536a5`, the harness charges a throttled node for all its CPU time, so these faults are harder.
 
 Beside OpenSearch's 510, 460 and 456 queries/s, `232aa4a` answered 1,632, 1,655 and 1,671. At 400 queries/s, their p99s were 24, 40 and 46 ms, and 72, 72 and 71.
+
+## The national load with separate roots and leaves
+
+All runs had 32 cores; [the manual](../docs/performance.md#the-national-load-on-one-machine) has the commands. None violated P2 to P5.
+
+### 400 real silos
+
+One run each at `b7322318`, with under 0.1% steal. `TMPDIR` selected the file system. Every event starts in a burst.
+
+| | tmpfs | One disk |
+|---|---|---|
+| p99 of the 5 s windows without a burst or an event, ms | 176 to 277 | 225 to 738 |
+| Incomplete answers to questions of 10 to 12 s, before the root's pause | 297 | At least 369 |
+| The same of 45 to 52 s, before the root's death | 86 | 467 |
+| The same of 120 to 130 s, around the provider's return | 488 | 1,067 |
+| All incomplete answers, of about 61,000 | 964 | 2,282 |
+| Answers with an irrelevant excerpt for a typology (not examined) | 2 | 2 |
+| A silo's release stage: p50; p99, ms | 1; 2 | 16; 99 |
+| Busy cores: silos; aggregators | 11.4; 2.3 | 15.8; 2.5 |
+| Idle CPU time | 47% | 17%, and 12% I/O wait |
+
+Questions that precede a root's fault lose completeness, and a leaf's fault has almost no such effect. Three quarters of the questions need a second answer because a silo is paused.
+The probable cause is that the root holds those pending second answers; this was not verified. The disk run was also slow from 45 s, before the root's death, when idle time fell to 8%.
+
+### 2,700 replayed silos
+
+Runs of 20 s at `9a35f3de`, in the order 1, 4, 2, 3.
+
+| | Run 1, 2,000/s | Run 2 | Run 3 | Run 4, 1,000/s with bursts and background faults |
+|---|---|---|---|---|
+| Steal | 0.1% | 6.3% | 2.6% | 4.2% |
+| First answer's p50, ms | 1,353 | 1,618 | 1,942 | 1,039 |
+| Refused | 5.3% | 8.9% | 10.8% | 1.7% |
+| Right and complete within 3 s | 68% | 61% | 57% | 69% |
+| Cores of the median leaf; root | 0.92; 0.66 | 0.91; 0.65 | 0.89; 0.61 | 0.81; 0.71 |
+| Aggregators' CPU ms for each offered query | 5.9 | 5.9 | 5.5 | 10.2 |
+
+The six leaves limit the rate at 2,000/s, while 21 to 28% of the machine is idle. More leaves were not tried. Answered calls took up to 21 s at p99 of a 5 s window.
+Run 4 had a p50 of 325 ms and a p99 of 512 in its first 5 s. It saturated in the burst at 10 s, and had not recovered by its end.
+
+### Before the separation
+
+One run each at `6fbf7b8a`, with 6 aggregators for 400 silos and 15 for 2,700. A query cost the aggregators 7.7 CPU ms in the last row, and 13 in the one before.
+
+| Silos | Queries/s | Duration, s | First answer's p50; p99, ms | Refused | Right and complete within 3 s |
+|---|---|---|---|---|---|
+| 400, on one disk | 400 | 22 | 285; **791** | 0 | 100% |
+| 400, on tmpfs, with all four events | 400 | 68 | 154; **3,426** | **0.5%** | **97.7%** |
+| 2,700, replayed | 1,000 | 18 | 1,853; **infinite** | **3.9%** | **30%** |
+| The same, without bursts or faults | 2,000 | 12 | 1,709; **infinite** | **7.2%** | **63%** |
