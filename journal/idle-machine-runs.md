@@ -155,7 +155,7 @@ One run each at `b7322318`, with under 0.1% steal. `TMPDIR` selected the file sy
 
 | | tmpfs | One disk |
 |---|---|---|
-| p99 of the 5 s windows without a burst or an event, ms | 176 to 277 | 225 to 738 |
+| p99 of the 5 s windows between bursts, before the provider's return, ms | 176 to 277 | 225 to 738 |
 | Incomplete answers to questions of 10 to 12 s, before the root's pause | 297 | At least 369 |
 | The same of 45 to 52 s, before the root's death | 86 | 467 |
 | The same of 120 to 130 s, around the provider's return | 488 | 1,067 |
