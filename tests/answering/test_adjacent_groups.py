@@ -157,3 +157,29 @@ def test_miss_among_other_groups_equals_the_answer_without_the_record(written, a
     assert (hidden.matches, hidden.not_searched) == ([], [])
     assert hidden.text == absent.text
     assert get_grades(held) == {1: "match"}
+
+
+@pytest.mark.parametrize(
+    ("wording", "template"),
+    [
+        *[("Sort code {}.", "71569380 {}"), ("Sort code {}.", "4839201755 {}")],
+        *[("He mentioned {} twice.", "{}, 71569380"), ("He mentioned {} twice.", "71569380; {}")],
+        *[("Account {} was closed.", "71569380, {}"), ("Account {} was closed.", "{},71569380")],
+    ],
+)
+def test_account_beside_a_secret_or_a_comma_is_possible_for_any_six_digits(wording, template):
+    record = wording.format(template.format("805539"))
+    right, wrong = (ask_account(record, template.format(group)) for group in ("805539", "204577"))
+    assert get_grades(right) == get_grades(wrong) == {0: "possible"}
+    assert right.citations[0].excerpt == wrong.citations[0].excerpt
+
+
+def test_long_secret_beside_six_digits_is_not_confirmed():
+    assert ask_account("PIN 71569380 805539.", "71569380 805539").matches == []
+
+
+@pytest.mark.parametrize("template", ["{}, 71569380", "{}; 7731-0045-9921"])
+def test_shown_groups_with_a_comma_are_found_as_written(template):
+    record = f"Account {template.format('805539')} was closed."
+    assert get_grades(ask_account(record, template.format("805539"))) == {0: "match"}
+    assert get_grades(ask_account(record, template.format("204577"))) == {}

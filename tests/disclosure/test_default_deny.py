@@ -334,7 +334,11 @@ def test_valid_card_with_one_group_outside_its_hyphens_is_a_card():
 
 def test_run_with_a_likely_secret_is_not_confirmed():
     text = "He gave 805539 71569380 to log in."
-    assert not is_match("identifier", "80553971569380", text)
+    right, wrong = (is_match("identifier", f"{code}71569380", text) for code in (805539, 204577))
+    assert right == wrong
+    assert not is_match("identifier", "80553971569380", text, NO_LOOKUP)
+    assert not is_match("identifier", "805539", text)
+    assert not is_match("identifier", "805571569380", "He gave 8055 71569380 to log in.")
 
 
 @pytest.mark.parametrize(
@@ -470,4 +474,28 @@ def test_value_in_a_form_blank_after_two_labels_is_masked():
     ],
 )
 def test_short_number_of_a_shareable_kind_is_shown(text):
+    assert disclose_text(text).text == text
+
+
+@pytest.mark.parametrize("secret", ["U96 1CI", "LS6 2QT", "K1A 0B1", "07H", "47h", "KQZ 82F", "9X"])
+@pytest.mark.parametrize(
+    "wording",
+    [
+        "What gets him past the screen is {} these days.",
+        "She lives at 12 Larch Street and unlocks it with {}.",
+    ],
+)
+def test_code_with_the_shape_of_a_postcode_or_a_quantity_is_masked(wording, secret):
+    assert get_digits(disclose_text(wording.format(secret)).text) == get_digits(wording)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *["Postcode: LS6 2QT", "Her postal code is K1A 0B1.", "It left within 24h."],
+        *["Mail goes to 80 Wellington Street, Ottawa, ON K1A 0B1.", "Ann Lee, 82F, called at 9p."],
+        *["She lives at 4 Larch Road, Newcastle upon Tyne NE1 4LP.", "He is in his 80s."],
+    ],
+)
+def test_postcode_or_abbreviated_quantity_with_its_context_is_shown(text):
     assert disclose_text(text).text == text

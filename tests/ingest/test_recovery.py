@@ -653,3 +653,29 @@ def test_earlier_disk_awaits_no_outdated_document_that_was_given_up(primary, has
     primary.replace_disk(backup if has_backup else None)
     assert primary.imports.is_complete
     assert all(item.outdated_source for item in primary.read_documents().values())
+
+
+@pytest.mark.parametrize("versions", [(2, 1), (1, 2)])
+@pytest.mark.parametrize("batch_size", [1, 100])
+def test_current_snapshot_with_two_versions_of_a_key_is_accepted(primary, batch_size, versions):
+    rows = {n: Document("a", f"Text {n}.", version=b"N%d" % n) for n in (1, 2)}
+    for row in rows.values():
+        primary.import_documents("nightly", [row], source="cases", mode="snapshot")
+    primary.replace_disk()
+    current = [rows[version] for version in versions]
+    with patch("fedanswer.member.ingest.spool.MAX_BATCH_DOCUMENTS", batch_size):
+        primary.import_documents("current", current, source="cases", batch_size=batch_size)
+    assert (primary.imports.is_complete, primary.read_texts()) == (True, {"a": "Text 2."})
+
+
+@pytest.mark.parametrize("indexes", [(1, 0), (0, 1)])
+@pytest.mark.parametrize("batch_size", [1, 100])
+def test_old_snapshot_with_two_versions_of_a_key_is_refused(primary, batch_size, indexes):
+    rows = [Document("a", f"Text {n}.", version=b"N%d" % n) for n in (1, 2, 3)]
+    for row in rows:
+        primary.import_documents("nightly", [row], source="cases", mode="snapshot")
+    primary.replace_disk()
+    archived = [rows[index] for index in indexes]
+    with expect_error("recovery_incomplete"):
+        primary.import_documents("archived", archived, source="cases", batch_size=batch_size)
+    assert not primary.imports.is_complete

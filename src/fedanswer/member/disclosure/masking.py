@@ -64,7 +64,7 @@ def add_denied_masks(scan: Scan, masks: list[Mask], sentences: Sentences | None)
     `sentences` are those of the text, if the caller has them.
     """
     masks = masks and _remove_payments(scan, masks)
-    if not (denied := find_denied_masks(scan, masks)):
+    if not ((denied := find_denied_masks(scan, masks)) or masks):
         return masks
     masks = [*masks, *mark_secrets(scan.text, denied, sentences)]
     return add_run_terms(scan.text, sorted(masks, key=lambda mask: mask.start))

@@ -32,7 +32,7 @@ _MEASURE = re.compile(
 _ORDINAL_LABEL = re.compile(  # "March 3 and 4", "No. 4"
     rf"(?i)\b(?:(?:{_MONTHS})\.?|no\.) (?:\d\d? (?:and|to|through) )?\Z"
 )
-_AGE = re.compile(r"1[6-9]|[2-9]\d")
+_AGE = re.compile(r"(?:1[6-9]|[2-9]\d)[MF]?")
 _AGE_VERB = re.compile(r"(?i)\b(?:(?:s?he|I|who)(?: is|'s| was| am|'m)|turn(?:ed|s)) \Z")
 _VALUE_NOUNS = parse_words("answer answers code codes digit digits key number numbers token")
 _PARTY_LABELS = frozenset(read_phrases("shareable.toml")["labels"]["party"])

@@ -6,12 +6,12 @@ from typing import Literal, cast
 
 from fedanswer.member.disclosure.checked_codes import has_iban_format, has_wallet_checksum
 from fedanswer.member.disclosure.organization_names import has_organization_suffix, list_name_starts
-from fedanswer.member.disclosure.quantities import UNITS, is_count
+from fedanswer.member.disclosure.quantities import UNITS, is_count, is_quantity
 from fedanswer.member.disclosure.sentences import get_sentence_sides
 from fedanswer.member.disclosure.whole_values import is_unguessable, read_code
 from fedanswer.member.labels.boundaries import LETTER_RUN
 from fedanswer.member.labels.phrases import read_phrases, split_heading
-from fedanswer.member.text.addresses import is_postal_code
+from fedanswer.member.text.addresses import is_postal_code, match_address
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, MONTHS, parse_words
 from fedanswer.member.text.scanner.codes import MIN_WHOLE_LENGTH
 from fedanswer.member.text.words import join_alternatives
@@ -19,6 +19,7 @@ from fedanswer.member.text.words import join_alternatives
 MAX_LABEL_DISTANCE = 64
 MAX_LABEL_WORDS = 3
 MAX_PAYMENT_DISTANCE = 80
+MAX_ADDRESS_DISTANCE = 120
 _CACHE_SIZE = 1 << 13
 _SPACE = re.escape(" ")
 
@@ -49,28 +50,31 @@ _TIMES = (
     r"(?:(?:T|\d\d?:\d\d-)?\d\d?(?::[0-5]\d){1,2}(?:[.,]\d{1,9})?(?:Z|[+-]\d\d:?\d\d)?"
     r"(?i: ?[ap]m?\b)?)(?:-\d\d?(?::\d\d)?(?i:[ap]m)?)?"
 )
+# A chat's elapsed time, before a speaker: "( 1m 5s ) Visitor:".
+_ELAPSED_TIMES = r"(?<=\( )(?:\d\d?[hm] ){0,2}\d\d?[ms](?= \) [\w .'-]{1,32}:)"
+_POSTCODE = r"[A-Z]{1,2}\d[A-Z\d]? \d[A-Z]{2}|[A-Z]\d[A-Z] \d[A-Z]\d"
 # An IBAN, a range of amounts, a VIN, a statute, a postal code, a truncated card or a wallet.
 _CODES = (
     r"(?P<iban>(?a:[A-Z]{2}\d\d(?:[A-Z\d]{11,30}|(?: [A-Z\d]{4}){2,7}(?: [A-Z\d]{1,3})?)))"
     r"|\d{1,3}(?:,\d{3})+-\d{1,3}(?:,\d{3})+|(?=\w{0,9}[A-Z])[1-5J-W][A-HJ-NPR-Z\d]{10}\d{6}"
-    r"|314 ?\(?[AaBb]\)?|[A-Z]{1,2}\d[A-Z\d]? \d[A-Z]{2}|[A-Z]\d[A-Z] \d[A-Z]\d"
+    rf"|314 ?\(?[AaBb]\)?|(?P<postcode>{_POSTCODE})"
     r"|[2-6]\d{3,7}[Xx]{4,9}\d{4}"
     r"|(?i:(?:bc1|ltc1)[a-z\d]{20,90})|0x[\dA-Fa-f]{40}"
     r"|(?P<wallet>[T13L][A-HJ-NP-Za-km-z1-9]{25,34})"
 )
 _QUANTITIES = (
-    r"(?i:\d\d?(?:st|nd|rd|th|x|[ap]m?|[hdmfs]|yo|y/o)(?:-\d\d?(?:st|nd|rd|th|[ap]m?))?"
+    r"(?i:\d\d?(?:st|nd|rd|th|[ap]m|yo|y/o|[ap](?=-\d\d?[ap]))(?:-\d\d?(?:st|nd|rd|th|[ap]m?))?"
     rf"|(?:\d{{1,3}}[-/])?\d{{1,3}}(?:(?:\.\d+)?%|\+?[ /-]?{UNITS}(?:-old)?)"
     rf"|\d\d?-(?:{_WORDS['compound']})(?:-[a-z]+)?)"
 )
 _TERMS = (
     rf"(?i:(?:19|20)\d0s|[abcp]2[abcp]|q[1-4]|x\d|{join_alternatives(_TABLES['words']['term'])})"
 )
-# These need no label. The scanner reads whole dates, amounts and internet addresses.
+# Except for a postcode, these need no label. The scanner reads whole dates, amounts and addresses.
 # Each lookahead only spares most tokens the alternatives of its group.
 _EVIDENT_VALUE = re.compile(
     rf"(?:(?=[\d\s().-]{{7}})(?:{_PHONES})|(?=..[: -]..[: -])(?:{_MAC_ADDRESSES})"
-    rf"|(?=..?/){_SLASHED_DATES}|{_OTHER_DATES}|(?=.{{1,3}}:){_TIMES}"
+    rf"|(?=..?/){_SLASHED_DATES}|{_OTHER_DATES}|(?=.{{1,3}}:){_TIMES}|{_ELAPSED_TIMES}"
     rf"|(?=\D|314|\d{{1,3}},|\w{{12}})(?:{_CODES})|(?=\d{{1,3}}\D){_QUANTITIES}"
     rf"|(?!\d\d? ){_TERMS}){_END}"
 )
@@ -100,6 +104,8 @@ _SHAPES = {
         "party": rf"{_NO_WORD}(?=(?:\D*\d){{{MIN_WHOLE_LENGTH}}}){_GROUPS}",
         "organization": r".+",  # `organization_names` checks it.
         "location": r"[A-Z]{0,3}-?\d{1,6}(?:-?[A-Za-z]|-\d{1,4}|(?:\.\d{1,4})+)?",
+        "postcode": _POSTCODE,
+        "period": r"[1-9]\d?[hdms]|(?:[1-9]|1[0-2])[ap]",
         "digit": r"\d",
         "ordinal": r"\d\d?",
         "amount": _AMOUNT,
@@ -109,7 +115,7 @@ _SHAPES = {
     }.items()
 }
 # Their labels are prepositions or verbs, which describe no other noun.
-_QUANTITY_KINDS = frozenset({"amount", "year", "time"})
+_QUANTITY_KINDS = frozenset({"amount", "year", "time", "period"})
 _JOINED_LABEL = re.compile(  # "BENEACCTNO"
     r"(?i)[a-z]*(?:(?P<account>acc(?:oun)?t|iban)|(?P<phone>phone|mobile)|(?P<device>device)"
     r"|(?P<amount>amount|amt))(?:no|num|nbr|number|id)?\d?"
@@ -147,6 +153,13 @@ _HOUSE_NUMBER = re.compile(
     r"|(?:Avenue|Boulevard|Calle|Rue) |(?:Broad|Cause|Kings|Park|Queens)way)"
     r"|(?:(?<=stra\xdfe )|(?<=strasse )|(?<=straat )|(?<=gasse )|(?<=platz )|(?<=weg ))\d\d?\b"
 )
+# A house number, and then only the names of a street, a unit, a town and a region.
+_ADDRESS_LINES = re.compile(
+    r"(?<![\w.])\d{1,6}[A-Za-z]?,? (?:(?:[A-Z][\w'-]*\.?|#?\d\w{0,4}|[a-z]{2,4}(?= [A-Z][a-z]))"
+    r"(?:,?\s|,)){1,12}\Z"
+)
+# One letter is no evident unit, because a code has the same shape: "24h", "3x", "82F".
+_ABBREVIATED_QUANTITY = re.compile(r"[1-9]\d?[hdmsxMF]")
 _CAPITAL_GROUP = re.compile(r"(?<= )([A-Z]{2,10}) \Z")
 _MAX_PLATE_LETTERS = 4
 _STATE_FIELD = re.compile(r"[|,;] ?[A-Z]{2} ?[|,;] ?\Z")
@@ -200,7 +213,18 @@ def match_evident_value(text: str, start: int) -> re.Match[str] | None:
         sides = " ".join(get_sentence_sides(text, start, match.end(), MAX_PAYMENT_DISTANCE))
         has_label = not _CRYPTOCURRENCY_WORDS.isdisjoint(LETTER_RUN.findall(sides.lower()))
         return match if has_label and not match[0].islower() else None
+    if match and match["postcode"] and not _follows_street_address(text, start):
+        return match if find_labelled_kind(text, start, match[0]) == "postcode" else None
     return match
+
+
+def _follows_street_address(text: str, start: int) -> bool:
+    offset = max(0, start - MAX_ADDRESS_DISTANCE)
+    while lines := _ADDRESS_LINES.search(text, offset, start):
+        offset = lines.start() + 1
+        if _HOUSE_NUMBER.match(text, lines.start()) or match_address(text, lines.start(), offset):
+            return True
+    return False
 
 
 def is_field_name(text: str, start: int, end: int) -> bool:
@@ -399,6 +423,8 @@ def find_contextual_kind(text: str, start: int, end: int, value: str) -> str | N
         return "year"
     is_round = value.endswith("0") and has_shape("round_quantity", value) and _UNIT.match(text, end)
     if is_round or (_MONEY_UNIT.match(text, end) and has_shape("amount", value)):
+        return "amount"
+    if _ABBREVIATED_QUANTITY.fullmatch(value) and is_quantity(text, start, end):
         return "amount"
     if _RETURN_CODE.fullmatch(value) and _RETURN_WORD.search(
         text, window[0], end + MAX_LABEL_DISTANCE

@@ -67,8 +67,12 @@ class SnapshotReview:
     def __init__(self, recovery: Recovery, source: str, history: SourceHistory) -> None:
         self._recovery, self._source, self._history = recovery, source, history
         self._keys, self._digests = [history.keys[:0]], [history.digests[:0]]
+        self._superseded_keys, self._superseded_digests = [history.keys[:0]], [history.digests[:0]]
+        self._applied_keys = [history.keys[:0]]
         self._ignored_keys = [history.overridden_keys]
-        self._has_replaced_versions = self._has_new_versions = False
+        self._is_replaced: list[Array] = [np.empty(0, np.bool_)]
+        self._latest_versions: dict[int, bytes] = {}
+        self._has_new_versions = False
 
     def add_plan(self, changes: Sequence[Document], plan: BatchPlan) -> set[str]:
         """Return the missing documents of which `plan` has a version that was replaced."""
@@ -79,27 +83,47 @@ class SnapshotReview:
             other_digests = plan.candidates.other_digests
             is_legacy = ~is_known & ~is_deleted & recovery.find_imported(keys, other_digests)
             digests, is_known = np.where(is_legacy, other_digests, digests), is_known | is_legacy
-        replaced = list(compress(plan.records, is_known & recovery.find_replaced(keys, digests)))
+        is_replaced = is_known & recovery.find_replaced(keys, digests)
+        is_used = ~np.isin(keys, self._find_overtaken_keys(changes, plan))
         # A marked row can differ from its lost version only by the version that it inherited.
-        self._has_replaced_versions |= UNMARKED in map(get_marking_level, replaced)
-        self._has_new_versions |= not is_known.all()
-        self._keys.append(keys)
-        self._digests.append(np.where(is_deleted, np.uint64(NO_VERSION), digests))
+        is_unmarked = np.array([get_marking_level(d) == UNMARKED for d in plan.records], np.bool_)
+        self._is_replaced.append((is_replaced & is_unmarked)[is_used])
+        self._has_new_versions |= not is_known[is_used].all()
+        self._keys.append(keys[is_used])
+        self._digests.append(np.where(is_deleted, np.uint64(NO_VERSION), digests)[is_used])
         # The plan has the stored version in place of a row with an earlier `version`.
-        is_superseded = [each is Outcome.SUPERSEDED for each in plan.outcomes]
+        is_superseded = np.array([each is Outcome.SUPERSEDED for each in plan.outcomes], np.bool_)
         rows = (get_stored_form(item, self._source) for item in compress(changes, is_superseded))
-        self._keys.append(plan.change_keys[is_superseded])
-        self._digests.append(compute_digests(map(encode_message, rows)))
+        self._applied_keys.append(plan.change_keys[~is_superseded])
+        self._superseded_keys.append(plan.change_keys[is_superseded])
+        self._superseded_digests.append(compute_digests(map(encode_message, rows)))
         is_ignored = np.array([each not in _COMPARED_OUTCOMES for each in plan.outcomes], np.bool_)
         self._ignored_keys.append(plan.change_keys[is_ignored])
-        return {item.id for item in replaced}
+        return {item.id for item in compress(plan.records, is_replaced)}
+
+    def _find_overtaken_keys(self, changes: Sequence[Document], plan: BatchPlan) -> Array:
+        """Return the keys of which an earlier batch had a later version than all of `changes`."""
+        is_earlier = np.zeros(len(changes), np.bool_)
+        for index, (key, change) in enumerate(zip(plan.change_keys.tolist(), changes, strict=True)):
+            if change.version:
+                latest = self._latest_versions.get(key, b"")
+                is_earlier[index] = latest[:1] == change.version[:1] and latest > change.version
+                self._latest_versions[key] = latest if is_earlier[index] else change.version
+        return np.setdiff1d(plan.change_keys[is_earlier], plan.change_keys[~is_earlier])
 
     def is_snapshot_old(self, find_retracted_keys: Callable[[Array], Array]) -> bool:
         """Call this after the last plan."""
-        if self._has_replaced_versions and not self._has_new_versions:
+        keys, is_replaced = np.concatenate(self._keys), np.concatenate(self._is_replaced)
+        last_rows = create_table(keys, keys, np.arange(len(keys))).entry_indexes
+        if is_replaced[last_rows].any() and not self._has_new_versions:
             return True
         ignored_keys = np.unique(np.concatenate(self._ignored_keys))
-        keys, digests = np.concatenate(self._keys), np.concatenate(self._digests)
+        # A superseded row is its key's version only if the snapshot has no later row of that key.
+        superseded_keys = np.concatenate(self._superseded_keys)
+        is_latest = ~np.isin(superseded_keys, np.concatenate(self._applied_keys))
+        superseded_digests = np.concatenate(self._superseded_digests)[is_latest]
+        keys = np.concatenate([*self._keys, superseded_keys[is_latest]])
+        digests = np.concatenate([*self._digests, superseded_digests])
         is_used = ~find_sorted(ignored_keys, keys)[0]
         rows = create_table(keys[is_used], digests[is_used], np.zeros(is_used.sum(), np.int32))
         keys, digests, steps, _ = self._history

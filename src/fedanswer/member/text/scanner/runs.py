@@ -31,6 +31,7 @@ from fedanswer.member.text.scanner.codes import (
     MIN_WALLET_LENGTH,
     MIN_WHOLE_LENGTH,
     add_code_keys,
+    add_exact_key,
     add_partial_keys,
 )
 from fedanswer.member.text.scanner.output import add_key, add_value, append_code
@@ -40,6 +41,7 @@ from fedanswer.member.text.scanner.words import find_word_entry, match_word
 
 MAX_EDGE_GROUPS = 2  # Of only letters, at each end of a code.
 _MAX_WORD_LENGTH = 16  # Of a group of only letters.
+_MAX_ACCOUNT_LENGTH = 32
 _MIN_IBAN_DIGITS = 18  # Of the IBANs that are printed with long groups.
 
 
@@ -266,6 +268,21 @@ def _add_adjacent_word_keys(scan: Workspace, start: int, end: int, is_only_digit
         _add_joined_key(scan, start, code_end)
 
 
+def _add_bank_code_key(scan: Workspace, token: Token) -> None:
+    """Join `token` with the number after a comma, if one has six digits: "805539, 71569380"."""
+    text = scan.text
+    if text[token.end] not in b",;" or token.digit_count != get_length(token):
+        return
+    start = skip_any(text, token.end + 1, b" ", 1)
+    end = skip_any(text, start, b"0123456789-", _MAX_ACCOUNT_LENGTH)
+    digit_count = count_digits(text, start, end)
+    is_pair = min(token.digit_count, digit_count) == layout.BANK_CODE_LENGTH
+    if is_pair and token.digit_count != digit_count and not is_word_character(text[end]):
+        offset = append_code(scan, token.start, end)
+        add_exact_key(scan, offset, scan.reading_size)
+        scan.reading_size = offset
+
+
 def _is_edge_group(scan: Workspace, index: int) -> bool:
     """Return whether the letters of token `index` may start or end an indexed code."""
     if not 0 <= index < scan.token_count:
@@ -289,6 +306,7 @@ def _add_other_readings(scan: Workspace) -> None:
         or get_length(tokens[first]) <= MIN_WHOLE_LENGTH
     ):
         add_range_keys(scan, tokens[first].start, tokens[last].end)
+    _add_bank_code_key(scan, tokens[scan.token_count - 1])
 
 
 def finish_run(scan: Workspace, is_open: bool) -> int:
