@@ -222,6 +222,9 @@ Random secrets found what 50 sentences could not. Of 2,000 for each of 22 genera
 
 An unlabelled IBAN must now have its country's format, and a wallet of base 58 its checksum or a word such as `USDT`. The checksum alone masked invented wallets in 8 of the benchmarks' texts, which suggested those words. One stays masked, since its `USDT` is part of an amount. A value that fails is masked, and still found whole. The other generators gave at most 1 of 2,000.
 
+Two finds of that test were then closed. A postcode now needs a label or a street address before it, and one letter is no unit without context. Of random codes such as `U96 1CI`, 0.5% are quoted instead of 8.6%;
+those have a two-letter suffix, as in `6RD SOR`. A bare `tried 3x` is now masked. And an account beside six digits that were masked as a secret, or typed after a comma, finds its holder as a possible match, whichever six digits are asked.
+
 ## Trade-offs
 
 - A typed account of 10 or more digits must be free, and the first 10 to 12 digits of a card are guessable from its issuer's. If an unlabelled number forms a valid card with the next one, it
