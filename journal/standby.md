@@ -95,6 +95,24 @@ A switch-over with 5,000 documents takes 0.2 s. A 2M import beside 4 questions a
 In 108 takeovers in a row (`--daily-limit 2000`; 36 kills, and 18 each of pauses, isolations, lost uplinks and switch-overs), an investigator who asked for 19 passages after each, or until a refusal, got 1,471.
 Nothing retracted was cited, and the other investigators were served to the end.
 
+## Third test
+
+Another model-written test tried to cause a wrong handover, with 2 silos and one run of each schedule. Its history checks found no wrong answer and no missing write or release record.
+
+| Schedule | Handovers |
+|---|---|
+| Both machines' uplinks with round trips of 0.6 and 1.2 s, for 15 s each | 0 |
+| All replicas paused for 1.3 or 2.5 s at a time, for 18 s each | 0 |
+| The primary paused for 0.45 or 1.5 s after each 30 ms, under load | 0 |
+| 350,000 documents imported and compacted at `nice` 5, on a core shared with a busy loop | 0 |
+| 18 stalls of the loop or disk, of 3.5 to 6.2 s, under load | None up to 5.0 s, and one for each from 5.45 s |
+
+It found one regression: a stall of 6.5 s beside a standby without an uplink kept the member out for 64 s more. The old primary waited `MAX_PEER_START_S` for a boot that could not finish.
+It now asks a starting peer to probe the stores, and boots if only it reaches them. A probe before the handover would delay the heartbeats, and would not cover a crash.
+The first version probed in the main thread, and so missed a switch-over on an uplink with a round trip of 0.5 s.
+
+A rolled-back silo acknowledges new imports, which a late peer lacks. After the handover, the member is missed until they are repeated. A test and the guide now say so.
+
 ## What remains
 
 - The catalog grows with each import's token, and is sent whole. A silo with a million single imports needs its pages or its commits to be sent instead.

@@ -104,3 +104,8 @@ def test_light_calls_overtake_requests_that_an_aggregator_has_yet_to_read(monkey
 
 def test_call_without_priority_is_answered_beside_its_clients_bulk_backlog():
     assert find_violations("bulk", 3040) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_backlog_that_faults_cause_extends_no_deadline():
+    assert find_violations("faults", 77_000_004) == []

@@ -144,7 +144,7 @@ class SeparatePair:
         paths = str(Path(__file__).with_name("injection")), environment.get("PYTHONPATH")
         variables = {
             "PYTHONPATH": os.pathsep.join(filter(None, paths)),
-            "INJECTED_FAULT_LINK": str(self._get_fault_link(index)),
+            "INJECTED_FAULT_LINK": str(self.get_fault_link(index)),
             "INJECTED_DATA_DIRECTORY": str(self.configs[index].data_directory.resolve()),
         }
         with patch.dict(os.environ, {**environment, **variables}):
@@ -156,7 +156,7 @@ class SeparatePair:
         if fault in links:
             self._network.cut_links |= links[fault]
         elif fault in INJECTED_FAULTS:
-            self._get_fault_link(index).symlink_to(fault)
+            self.get_fault_link(index).symlink_to(fault)
         elif fault in SIGNALS:
             self.cluster.signal_node(name, SIGNALS[fault])
         elif fault == "switch_over":
@@ -172,11 +172,11 @@ class SeparatePair:
         if fault in ("kill", "stop"):
             self.cluster.stop_node(NODES[index].name)
         self._network.cut_links.clear()
-        self._get_fault_link(index).unlink(missing_ok=True)
+        self.get_fault_link(index).unlink(missing_ok=True)
         shutil.rmtree(self.configs[index].data_directory.with_suffix(".moved"), ignore_errors=True)
         self.start_process(index)
 
-    def _get_fault_link(self, index):
+    def get_fault_link(self, index):
         return self.config_files[index].with_suffix(".fault")
 
     def get_status(self, index):

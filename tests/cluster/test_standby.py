@@ -11,6 +11,7 @@ import pytest
 
 from fedanswer import Client, Desk, SiloAdmin
 from fedanswer.member.silo.admin.release_report import report_releases
+from fedanswer.member.silo.standby.pair import MAX_PEER_START_S
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.cluster.pairs import (
     CORPUS,
@@ -75,6 +76,18 @@ def test_standby_takes_over_and_the_primary_returns_passive(pair, active, fault)
     finally:
         pair.end_fault(active, fault)
     assert pair.wait_for_sync() == 1 - active
+
+
+def test_stalled_primary_resumes_if_its_standby_cannot_reach_the_stores(pair, active):
+    pair.start_fault(standby := 1 - active, "uplink")
+    pair.start_fault(active, "hung_loop")
+    try:
+        wait_until(lambda: pair.get_role(standby) == "starting")
+        pair.get_fault_link(active).unlink()
+        wait_until(lambda: pair.get_role(active) == "active", timeout_s=MAX_PEER_START_S - 1)
+        wait_until(lambda: MEMBER in ask_question(pair.cluster).contributed)
+    finally:
+        pair.end_fault(active, "hung_loop")
 
 
 def test_process_that_becomes_passive_keeps_no_segment_of_its_boot_open(pair):

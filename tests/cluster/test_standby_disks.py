@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+from functools import partial
 
 import pytest
 
@@ -57,3 +58,17 @@ def test_rolled_back_disk_yields_to_a_late_peer(cluster, tmp_path):
     cluster.start_node(NODES[1].name)
     wait_until(lambda: cluster.get_status().ready, timeout_s=10)
     assert sorted(get_admin(cluster).list_documents()) == ["D-0", "D-1"]
+
+
+def test_late_peer_keeps_the_retractions_and_awaits_the_imports_of_the_old_disk(cluster, tmp_path):
+    start_on_old_disk(cluster, NODES[0], tmp_path / "old", ("active",))
+    get_admin(cluster).import_documents([create_document(2)])
+    get_admin(cluster).retract_documents(["D-0"])
+    Supervisor(cluster.layout).start_node(NODES[1])
+    config = read_config(cluster.layout.get_config_file(NODES[1]), SiloConfig)
+    fetch_status = partial(fetch_pair_status, config, config.replication_address)
+    wait_until(lambda: getattr(fetch_status(), "role", None) == "active")
+    assert get_admin(cluster).get_status().cause == "missing_import"
+    get_admin(cluster).import_documents([create_document(2)])
+    wait_until(lambda: cluster.get_status().ready)
+    assert sorted(get_admin(cluster).list_documents()) == ["D-1", "D-2"]

@@ -24,6 +24,7 @@ from fedanswer.member.silo.standby import messages
 from fedanswer.member.silo.standby.channel import Channel
 from fedanswer.member.silo.standby.client import (
     STORE_PROBE_TIMEOUT_S,
+    can_peer_reach_stores,
     fetch_pair_status,
     get_pair_addresses,
 )
@@ -33,6 +34,7 @@ from fedanswer.member.silo.standby.replica import Replica, read_ticket, write_ti
 # Well above the primary's REPLY_TIMEOUT_S, so that in a partition it revokes the ticket first.
 SILENCE_TIMEOUT_S = 3.0
 MAX_PEER_START_S = 60.0
+PEER_PROBE_INTERVAL_S = 3.0
 REVIEW_INTERVAL_S = 0.2
 MAX_CONNECTIONS = 32
 
@@ -71,6 +73,7 @@ class Pair:
         address, self._peer_address = get_pair_addresses(config)
         self._lock = threading.Lock()
         self._wakeup = threading.Event()
+        self._probe_lock, self._peer_isolated_at_s = threading.Lock(), -math.inf
         self._session: _Session | None = None
         self._is_passive = True  # No boot has the disk open.
         self._is_serving = self._is_forced = False
@@ -101,6 +104,10 @@ class Pair:
                     min(peer_started_at_s, now_s) if role == "starting" else math.inf
                 )
                 is_due |= role == "passive" or now_s - peer_started_at_s > MAX_PEER_START_S
+                if now_s - peer_started_at_s > PEER_PROBE_INTERVAL_S:
+                    is_due |= now_s - self._peer_isolated_at_s < PEER_PROBE_INTERVAL_S
+                    if not is_due and self._probe_lock.acquire(blocking=False):
+                        threading.Thread(target=self._probe_peer, daemon=True).start()
             with self._lock:
                 if is_due and not self._session:
                     is_forced, self._is_passive, self._is_forced = self._is_forced, False, False
@@ -128,6 +135,22 @@ class Pair:
     @property
     def _is_stale(self) -> bool:
         return self._ticket == self._stale_ticket or is_void_ticket(self._ticket)
+
+    def _probe_peer(self) -> None:
+        """Record whether only this process reaches the stores, and then release `_probe_lock`.
+
+        That takes seconds, which must not delay a takeover.
+        """
+        try:
+            if (
+                not can_peer_reach_stores(self._config)
+                and self._can_reach_stores(STORE_PROBE_TIMEOUT_S)
+                and not can_peer_reach_stores(self._config)
+            ):
+                self._peer_isolated_at_s = time.monotonic()
+            time.sleep(PEER_PROBE_INTERVAL_S)
+        finally:
+            self._probe_lock.release()
 
     def _get_status(self) -> messages.PairStatus:
         session, boot = self._session, self.boot
