@@ -229,3 +229,8 @@ Commit `2e6e6c75`, on the machines as they came. One silo machine lost about 60%
 
 - The early send and the rule for silent silos gained nothing that the caller saw, and were deleted. The release's fan-out is therefore that of the tenth run's second load.
 - The variants' differences are within the hosts' noise. In the third load, one stall caused 106 resends and 600 slow answers.
+
+## The question for the twelfth run
+
+**Why were one leaf's silos missed for 14 s after the provider's return?** The tenth run did not show it, and one machine cannot hold the handshakes of 2,700 silos.
+The build logs each root's unanswered silos by leaf, and each aggregator's state four times a second. The outage is repeated in several short loads.
