@@ -1,12 +1,16 @@
 """A retraction, an upgrade and a recovery keep the stored rows that are other records."""
 
+import errno
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
-from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.document import Deletion, Document
 from fedanswer.member.compat.retraction_keys import encode_item
 from fedanswer.member.importers.identity import derive_id
 from fedanswer.member.silo.ledger.entries import Retraction, encode_entry
+from fedanswer.member.storage import building
 from fedanswer.member.storage.content_matching import list_content_keys
 from tests.ingest.test_earlier_retractions import retract_as_earlier_release
 from tests.support import expect_error
@@ -152,6 +156,32 @@ def test_backup_from_before_the_retraction_needs_no_import(
         assert machine.is_complete
         assert (machine.read_texts(), read_withheld(machine)) == ({}, texts)
         machine.start_silo()
+
+
+def test_restriction_that_cannot_be_written_is_noted_until_a_retry(
+    machine, import_file, monkeypatch
+):
+    tables = DOUBTFUL_TABLES["named_party"]
+    [document_id] = import_file("a.csv", tables[0], source="first")
+    import_file("b.csv", tables[1], source="second")
+    with monkeypatch.context() as patch:
+        patch.setattr(building, "write_segment", Mock(side_effect=OSError(errno.ENOSPC, "Full")))
+        with expect_error("storage_failed"):
+            machine.retract_documents([document_id])
+        assert machine.imports.has_searchable_copies
+        machine.record_imports()
+        machine.start_silo()
+        assert machine.imports.has_searchable_copies
+    machine.imports.withhold_copies()
+    assert not machine.imports.has_searchable_copies
+    assert [*machine.read_texts()] == [document_id]
+
+
+def test_open_pipe_updates_the_possible_copies(machine, retract_first_table):
+    [name] = retract_first_table(*DOUBTFUL_TABLES["named_party"])
+    changes = [Deletion(name), machine.read_documents()[name]]
+    run = machine.run_import("-", changes, 1, source="second", mode="append", is_stream=True)
+    assert [machine.imports.possible_copies.stored_ids for _ in run] == [[], [name]]
 
 
 def test_confirmation_of_new_rows_releases_no_possible_copy(

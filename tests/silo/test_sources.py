@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import resource
 import shutil
 import time
 from threading import Thread
@@ -53,6 +54,28 @@ async def test_idle_generator_commits_what_it_has_delivered(cluster):
                 [{"id": "N7"}, create_note(2, is_restricted=True)], source="exports"
             )
         assert await asyncio.to_thread(list_holders, cluster, 3) == []
+
+
+def test_possible_copy_is_withheld_after_a_retraction_on_a_full_disk(cluster, tmp_path):
+    admin = SiloAdmin.from_config(cluster.get_silo_config_path("birch"))
+    text = "Ngozi Okafor reported an unauthorized withdrawal."
+    admin.import_documents([{"id": "A7", "text": text}])
+    (path := tmp_path / "rows.csv").write_text(f"Notes,Account\n{text},5820417731\n")
+    admin.import_files([path], source="rows", report_rejection=pytest.fail)
+    assert list_holders(cluster, 1) == ["birch"]
+    limits = resource.prlimit(pid := admin.get_status().pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    with expect_error("storage_failed", "unavailable"):
+        admin.retract_documents(["A7"])
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+    assert admin.get_status().possible_copy_count == 1
+
+    def is_silo_contributing():
+        answer = ask_account(cluster, 1)
+        assert not answer.matches
+        return "birch" in answer.contributed
+
+    wait_until(is_silo_contributing)
 
 
 def test_renamed_file_stays_retracted_after_an_edit(cluster, tmp_path):

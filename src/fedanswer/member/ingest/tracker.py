@@ -96,7 +96,8 @@ class ImportTracker:
 
     `replay` is set while the disk lacks batches of a release before 0.4.0, and `recovery` while it
     lacks versions or an import that started then runs. A commit and its entry both hold `lock`, so
-    entries have the order of commits.
+    entries have the order of commits. While it `has_searchable_copies`, a write has failed to
+    restrict a possible copy, so the silo must not answer until `withhold_copies` succeeds.
     """
 
     def __init__(self, collection: Collection) -> None:
@@ -104,6 +105,7 @@ class ImportTracker:
         self.lock = threading.RLock()
         self.sources = SourceRegistry(self.lock, self._add_source_value)
         self.possible_copies = PossibleCopies(self._add_source_value)
+        self.has_searchable_copies = False
         self.pending_entries: deque[Versions | SourceValue] = deque()
         self.entry_count = 0
         self.recovery: Recovery | None = None
@@ -149,7 +151,8 @@ class ImportTracker:
                 ids = self.possible_copies.list_withheld_ids()
                 stored = self._store.read_by_ids(self._store.snapshot, ids).values()
                 self.restore_documents([withhold_record(d) for d in stored if not d.tombstone])
-            self.withhold_copies()
+            with suppress(FedanswerError):
+                self.withhold_copies()
             self._finish_recovery()
 
     @property
@@ -279,7 +282,12 @@ class ImportTracker:
             is_stored = (digests != NO_VERSION) & (flags & TOMBSTONE_FLAG == 0)
             copies.stored_ids = list(compress(ids, is_stored))
             is_searchable = is_stored & (flags & RESTRICTED_FLAG == 0)
-            self._rewrite_documents(compress(ids, is_searchable), withhold_record)
+            try:
+                self._rewrite_documents(compress(ids, is_searchable), withhold_record)
+            except FedanswerError:
+                self.has_searchable_copies = True
+                raise
+            self.has_searchable_copies = False
 
     def release_copies(self, document_ids: set[str]) -> None:
         """The member has confirmed that these possible copies are other records."""

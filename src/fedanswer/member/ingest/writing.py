@@ -252,6 +252,8 @@ class _BatchWriter:
             if is_rewritten.any():
                 owner.rewritten_keys.append(plan.keys[is_rewritten])
             tracker.follow_replay(self._changes)
+            if owner.possible_copy_ids:  # It may have deleted or restored one.
+                tracker.withhold_copies()
         else:
             self.remaining_attempts -= 1
             return None if self.remaining_attempts else False

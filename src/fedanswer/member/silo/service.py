@@ -4,7 +4,7 @@ import asyncio
 import os
 import random
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
@@ -157,6 +157,7 @@ class Silo:
             self._repeat_task(self.ledger.maintain_copies),
             self._repeat_task(self._replayer.record_new_segments),
             self._repeat_task(self.record_imports),
+            self._repeat_task(self._retry_withholding),
             self._repeat_task(self._maintain_release_log),
             self._repeat_task(self.ledger.scrub_segments, SCRUB_INTERVAL_S),
             self._tick_gate(),
@@ -200,7 +201,7 @@ class Silo:
                 await asyncio.to_thread(self.imports.discard_retracted)
                 self.review_gate()
         if self.imports.possible_copies.has_states:
-            await asyncio.to_thread(self.imports.withhold_copies)
+            await self._restrict_copies()
             await self.record_imports()
         await self.releaser.wait_for_releases()
         return unknown_ids
@@ -212,9 +213,19 @@ class Silo:
         except TimeoutError:
             raise RefusalError("unavailable", "The silo waits for its ledger") from None
         with suppress(FedanswerError):
-            await asyncio.to_thread(self.imports.withhold_copies, document_ids)
+            await self._restrict_copies(document_ids)
         with suppress(RefusalError):
             await self.record_imports()
+
+    async def _restrict_copies(self, new_ids: Iterable[str] = ()) -> None:
+        try:
+            await asyncio.to_thread(self.imports.withhold_copies, new_ids)
+        finally:
+            self.review_gate()
+
+    async def _retry_withholding(self) -> None:
+        if self.imports.has_searchable_copies:
+            await self._restrict_copies()
 
     async def record_imports(self) -> None:
         """Return once the ledger holds every committed batch."""
@@ -251,7 +262,7 @@ class Silo:
 
     def review_gate(self) -> None:
         is_ready = self.recovered.is_set() and self.imports.is_complete and not self.is_stopping
-        self.gate.is_recovering = not is_ready
+        self.gate.is_recovering = not is_ready or self.imports.has_searchable_copies
         self.gate.has_stale_source = self.imports.has_stale_source(time.time())
 
     def _load_controls(self) -> None:
