@@ -34,6 +34,24 @@ The main job's accounts have 12 digits, so it charges nothing more. A screening 
 
 Whoever knows 8 digits of a spaced number of 16 now needs 2 × 10^4 free guesses for the rest, instead of 10^8. That is about what a 12-digit account with a known prefix always took.
 
+## Two costs that were taken back
+
+The decision above gave a default screening a `not_searched` row for each account of 13 or more digits (401 of 401), and its free terms let a spaced number be read a group at a time. Both were worse than the miss.
+
+No design finds `805539 71569380` for free ([the proof](default-deny.md#accounts-beside-a-short-group)), so the question was only who gets the notice. Such an account is now a *regrouping lookup*:
+
+| The query | Charged | Finds other groups | Notice |
+|---|---|---|---|
+| Searches masked values, as a question does | Yes | Yes | No |
+| The same, past half of the budget | No | No | Yes |
+| Omits masked values, as a screening does | No | No, as in 0.5.0 | No. A screening's preview counts these accounts once. |
+
+The terms of a spaced number without its first or last group now always need the charge, so 8 known digits of 16 leave 10^8 free guesses again. An account of 10 to 12 digits is a regrouping lookup if it is written with spaces.
+Written without them it stays free, and misses `7731 0045 9921 7316` as it did in 0.5.0. `benchmarks.identifier_formats --seed 5` finds the same 6,986 of 7,100 parts before and after.
+
+The other design kept one free term, of the number without its last group, and charged for the whole. It also protects a PIN in the last group. It lost because the third group still takes 10^4 free guesses,
+every unlabelled account of 16 digits becomes a possible match in a screening, and so do the 10^4 accounts that share its first 12 digits.
+
 ## What failed
 
 | Option | Why |

@@ -14,7 +14,7 @@ from contextlib import suppress
 from itertools import islice
 
 from fedanswer import Part, RefusalError, parse_question
-from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP, classify_lookup
+from fedanswer.member.text.lookups import OPTIONAL_LOOKUPS, REQUIRED_LOOKUP, classify_lookup
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.questions import generate_questions
 
@@ -46,10 +46,11 @@ def simulate_day(questions: list[Counter[int]], generator: random.Random) -> flo
     askers = generator.choices(range(INVESTIGATOR_COUNT), weights, k=len(questions))
     for counts, asker in zip(questions, askers, strict=True):
         charges[asker] = min(charges[asker] + counts[REQUIRED_LOOKUP], INVESTIGATOR_LIMIT)
+        optional_count = sum(counts[each] for each in OPTIONAL_LOOKUPS)
         if 2 * charges[asker] < INVESTIGATOR_LIMIT and 2 * sum(charges) < MEMBER_LIMIT:
-            charges[asker] += counts[OPTIONAL_LOOKUP]
+            charges[asker] += optional_count
         else:
-            omitted_count += counts[OPTIONAL_LOOKUP]
+            omitted_count += optional_count
     return omitted_count / sum(counts.total() for counts in questions)
 
 

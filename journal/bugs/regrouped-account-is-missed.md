@@ -8,6 +8,6 @@
 
 **Fix:** An account of 13 or more digits is an optional lookup, and a spaced number is also indexed without its first or last group. Both give a possible match ([the design](../regrouped-accounts.md)).
 
-**Cost:** Such accounts spend lookups, and have the notice of masked values once half of the budget is used, and in a screening without `--search-masked-values`.
+**Cost:** Such accounts spend lookups, and have the notice of masked values once half of the budget is used. [Two further costs](long-account-has-a-notice-in-every-screening.md) were taken back.
 
 **Test:** `tests/answering/test_adjacent_groups.py::test_long_account_is_found_however_a_record_divides_it_in_two`, `::test_spaced_account_beside_a_further_group_is_a_possible_match`

@@ -8,7 +8,7 @@ from stdnum import luhn
 
 from fedanswer import Part, Query, Subject
 from fedanswer.member.disclosure import disclose_text
-from fedanswer.member.text.lookups import NO_LOOKUP
+from fedanswer.member.text.lookups import NO_LOOKUP, OPTIONAL_LOOKUP
 from tests.answering.support import ask_question, get_grades
 from tests.text.support import is_match
 
@@ -143,8 +143,8 @@ def test_spaced_account_beside_a_further_group_is_a_possible_match(template, gro
     written = template.format(group)
     record = f"He mentioned {written} twice."
     assert get_grades(ask_account(record, written, searches_masked_values=False)) == {0: "match"}
-    for account in ("7731 0045 9921", "773100459921"):
-        answer = ask_account(record, account, searches_masked_values=False)
+    for account in ("7731 0045 9921", "773 100 459 921"):
+        answer = ask_account(record, account)
         assert (get_grades(answer), answer.not_searched) == ({0: "possible"}, [])
         assert answer.matches[0].subjects[0].reasons == ["partial_identifier"]
         assert not any(map(str.isdigit, answer.citations[0].excerpt))
@@ -166,7 +166,7 @@ def test_spaced_account_beside_a_further_group_is_a_possible_match(template, gro
     ],
 )
 def test_groups_of_a_card_a_secret_or_a_short_account_are_not_confirmed(record, account):
-    assert not is_match("account", account, record)
+    assert not is_match("account", account, record, OPTIONAL_LOOKUP)
 
 
 @pytest.mark.parametrize("account", ["7731 0045 9921", "80553 97156"])
@@ -174,9 +174,17 @@ def test_groups_of_a_card_a_secret_or_a_short_account_are_not_confirmed(record, 
 def test_free_lookups_do_not_confirm_two_groups_beside_an_account_in_turn(template, account):
     written = template.format(account)
     record, inner = f"He mentioned {written} twice.", written.replace("295844", "").strip()
-    free_answer = ask_account(record, inner, searches_masked_values=False)
-    assert (free_answer.matches, bool(free_answer.not_searched)) == ([], True)
+    assert ask_account(record, inner, searches_masked_values=False).matches == []
     assert get_grades(ask_account(record, inner)) == {0: "possible"}
+
+
+@pytest.mark.parametrize("groups", ["7731 0045 9921 7316", "80553 97156 9380", "552 301 688 1704"])
+def test_free_lookup_confirms_a_spaced_number_only_whole(groups):
+    record, code = f"He mentioned {groups} twice.", groups.replace(" ", "")
+    parts = [groups.partition(" ")[2], groups.rpartition(" ")[0]]
+    for part in [*parts, *(each.replace(" ", "") for each in parts)]:
+        assert not is_match("account", part, record, NO_LOOKUP), part
+    assert is_match("account", code, record, NO_LOOKUP)
 
 
 @pytest.mark.parametrize("length", range(13, 20))
@@ -189,13 +197,13 @@ def test_long_account_is_found_however_a_record_divides_it_in_two(length):
 
 
 @pytest.mark.parametrize("account", ["8055397156938", "80553971569380", "5220165299577602"])
-def test_long_account_that_is_not_charged_has_a_notice_whatever_the_records(account):
+def test_long_account_that_is_not_charged_confirms_no_run_and_has_no_notice(account):
     hidden, absent = (
         ask_account(record, account, searches_masked_values=False)
         for record in (f"He mentioned {account[:-8]} {account[-8:]} twice.", "No event.")
     )
     assert hidden.matches == []
-    assert hidden.not_searched == absent.not_searched != []
+    assert hidden.not_searched == absent.not_searched == []
 
 
 @pytest.mark.parametrize(

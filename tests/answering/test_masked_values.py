@@ -56,8 +56,10 @@ def test_excerpt_confirms_no_value_that_was_not_looked_up(part):
     ]
 
 
-@pytest.mark.parametrize("account", ["7731004599", "773100459921", "00000773100459921"])
-def test_typed_account_of_ten_to_twelve_digits_needs_no_lookup_and_has_no_notice(account):
+@pytest.mark.parametrize(
+    "account", ["7731004599", "7731 0045 9921", "00000773100459921", "7731004599218802"]
+)
+def test_typed_account_of_ten_or_more_digits_needs_no_lookup_and_has_no_notice(account):
     query = create_query(Part("account", account), searches_masked_values=False)
     answer = ask_question([["No event."], [f"We saw {account}."]], query)
     assert (get_grades(answer), answer.not_searched) == ({1: "match"}, [])

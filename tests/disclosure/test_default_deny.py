@@ -8,7 +8,12 @@ from benchmarks.disclosure.default_deny import ask_case, join_excerpts, read_cas
 from fedanswer.common.protocol.document import Document, Field
 from fedanswer.common.protocol.query import Part, Query, Subject
 from fedanswer.member.disclosure import disclose_document, disclose_text
-from fedanswer.member.text.lookups import NO_LOOKUP, OPTIONAL_LOOKUP, classify_lookup
+from fedanswer.member.text.lookups import (
+    NO_LOOKUP,
+    OPTIONAL_LOOKUP,
+    REGROUPING_LOOKUP,
+    classify_lookup,
+)
 from tests.text.support import is_match
 
 WORDINGS = [
@@ -80,7 +85,7 @@ def test_guessable_value_is_found_only_by_a_charged_lookup(value):
 def test_unguessable_value_is_found_without_a_charge(value):
     text = f"He mentioned {value} twice."
     assert get_digits(disclose_text(text).text) == ""
-    expected_lookup = OPTIONAL_LOOKUP if value.isdigit() and len(value) >= 13 else NO_LOOKUP
+    expected_lookup = REGROUPING_LOOKUP if value.isdigit() and len(value) >= 13 else NO_LOOKUP
     assert classify_lookup(Part("account", value)) == expected_lookup
     assert is_match("account", value, text, NO_LOOKUP)
 
@@ -113,7 +118,7 @@ def test_visible_letters_do_not_make_a_guessable_number_free():
 def test_typed_account_of_ten_or_more_digits_is_found_without_a_charge(digit_count):
     for last_digit in "0123456789":  # One of them gives a card's checksum.
         account = "7731004599218802447"[: digit_count - 1] + last_digit
-        expected_lookup = OPTIONAL_LOOKUP if digit_count >= 13 else NO_LOOKUP
+        expected_lookup = REGROUPING_LOOKUP if digit_count >= 13 else NO_LOOKUP
         assert classify_lookup(Part("account", account)) == expected_lookup
         for wording in ("Account {}.", "We saw {}.", "ACH debit {} was returned."):
             assert is_match("account", account, wording.format(account), NO_LOOKUP)

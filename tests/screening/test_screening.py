@@ -24,6 +24,7 @@ def cluster(start_module_cluster):
     }
     corpus["bank-b"].append({"id": "'+1 415 555 0134", "text": "He called from (415) 555-0134."})
     corpus["bank-c"].append({"id": "masked", "text": "Funds were moved to 483920174."})
+    corpus["bank-c"].append({"id": "divided", "text": "Funds left for 805539 71569380."})
     return start_module_cluster(corpus, quorum=2, replica_count=1, coordinator_count=1)
 
 
@@ -111,6 +112,18 @@ def test_masked_values_are_searched_only_on_request(cluster):
         assert not admin.get_lookup_usage().get("bank-a/erin")
         [row] = client.screen(subjects, investigator="erin", searches_masked_values=True)
     assert (row.status, row.silo) == ("match", "bank-c")
+
+
+def test_long_or_spaced_account_spends_a_lookup_only_on_request_and_has_no_row(cluster):
+    accounts = ["80553971569380", "5220165299577602", "7731 0045 9921"]
+    subjects = [Subject(identifiers=[Part("account", each)]) for each in accounts]
+    admin = SiloAdmin.from_config(cluster.get_silo_config_path("bank-c"))
+    with Client.from_profile(cluster.get_profile_path("bank-a")) as client:
+        assert client.screen(subjects, investigator="edda") == []
+        assert not admin.get_lookup_usage().get("bank-a/edda")
+        [row] = client.screen(subjects, investigator="edda", searches_masked_values=True)
+    assert (row.subject, row.status, row.silo) == (accounts[0], "possible", "bank-c")
+    assert admin.get_lookup_usage()["bank-a/edda"] == len(accounts)
 
 
 def test_refused_screening_keeps_every_charged_answer(cluster):

@@ -2,7 +2,7 @@
 
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.query import Query
-from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP, classify_lookup
+from fedanswer.member.text.lookups import OPTIONAL_LOOKUPS, REQUIRED_LOOKUP, classify_lookup
 
 MAX_NAMED_LOOKUPS = 3
 
@@ -11,8 +11,8 @@ def list_lookups(query: Query) -> tuple[list[str], list[str]]:
     """Return the labels of the required lookups of `query`, and those of its optional ones."""
     parts = [part for each in query.subjects for part in each.list_parts() + each.list_exclusions()]
     required, optional = (
-        [part.label for part in parts if classify_lookup(part) == kind]
-        for kind in (REQUIRED_LOOKUP, OPTIONAL_LOOKUP)
+        [part.label for part in parts if classify_lookup(part) in kinds]
+        for kinds in ([REQUIRED_LOOKUP], OPTIONAL_LOOKUPS)
     )
     return required, [] if query.searches_masked_values is False else optional
 

@@ -6,7 +6,7 @@ three to six digits: a first or last one is omitted from the term, which gives a
 With any other such part the run has none.
 
 One masked value can also be an account and a further group: "7731 0045 9921 7316". The account
-gives a possible match too.
+gives a possible match too, but only by a charged lookup: free ones would read a group at a time.
 """
 
 import re
@@ -68,7 +68,7 @@ def _list_inner_account_terms(text: str, mask: Mask) -> list[int]:
     """Return the terms of a spaced number without its first group, and without its last.
 
     A card has none, even with a wrong, missing or extra digit: its issuer's prefix would shorten a
-    guess. A long account needs a charged lookup, since it may itself be an account and a PIN.
+    guess.
     """
     is_unlabelled = mask.rule == "unlabelled_value" or (mask.rule == "card" and not mask.is_certain)
     if not (is_unlabelled and mask.terms and _SPACED_NUMBER.fullmatch(text, mask.start, mask.end)):
@@ -81,17 +81,10 @@ def _list_inner_account_terms(text: str, mask: Mask) -> list[int]:
     accounts = [code[len(groups[0]) :]] * _may_be_pin(groups[0])
     accounts += [code[: -len(groups[-1])]] * _may_be_pin(groups[-1])
     return [
-        each
+        term
         for account in filter(is_unguessable, accounts)
-        for term in _list_account_terms(account)
-        for each in (OMITTED_GROUP_MARKER, term)
+        for term in (OMITTED_GROUP_MARKER, hash_key(get_masked_shape_key(account)))
     ]
-
-
-def _list_account_terms(account: str) -> list[int]:
-    if len(account.lstrip("0")) < MIN_RUN_LENGTH:
-        return list_whole_terms(account)
-    return [hash_key(get_masked_shape_key(account))]
 
 
 def _is_run_part(text: str, mask: Mask) -> bool:

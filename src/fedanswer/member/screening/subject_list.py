@@ -39,7 +39,7 @@ from fedanswer.member.screening.names import PARTY_SEPARATOR, is_company, read_n
 from fedanswer.member.screening.parties import Field, list_fields
 from fedanswer.member.screening.reports import read_report
 from fedanswer.member.screening.results import Notice
-from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP, classify_lookup
+from fedanswer.member.text.lookups import OPTIONAL_LOOKUPS, REQUIRED_LOOKUP, classify_lookup
 
 MAX_ROWS = 200_000
 MAX_ROWS_WITH_HEADER = MAX_ROWS + 1
@@ -120,7 +120,7 @@ class SubjectList:
         subjects = self.index_subjects().values()
         counts = Counter(classify_lookup(part) for each in subjects for part in each.list_parts())
         columns = [column for column in self.columns if column.cell_count]
-        lookup_counts = counts[REQUIRED_LOOKUP], counts[OPTIONAL_LOOKUP]
+        lookup_counts = counts[REQUIRED_LOOKUP], sum(counts[each] for each in OPTIONAL_LOOKUPS)
         return ListPreview(columns, len(subjects), *lookup_counts, self.list_candidates())
 
 

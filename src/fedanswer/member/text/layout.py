@@ -23,6 +23,9 @@ NO_LOOKUP = 0
 # It can reach a value that is masked only for its shape. Without budget, it searches the rest.
 OPTIONAL_LOOKUP = 1
 REQUIRED_LOOKUP = 2  # It asks for a masked value. Without budget, its query is refused.
+# It finds its account without a charge, unless a record groups the digits differently. It is an
+# OPTIONAL_LOOKUP in a query that searches masked values, and NO_LOOKUP in any other.
+REGROUPING_LOOKUP = 3
 
 # The kinds of hints: rare spans that a reader in Python decides.
 ADDRESS_HINT, SPELLING_HINT, PATH_HINT, IPV6_HINT, DOCUMENT_HINT = range(5)

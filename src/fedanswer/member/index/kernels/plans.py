@@ -46,7 +46,12 @@ from fedanswer.member.index.kernels.intrinsics import (
 from fedanswer.member.index.kernels.layout import MAX_DAY, MIN_DAY, Array
 from fedanswer.member.index.kernels.parts import NEEDS_PYTHON, classify_part
 from fedanswer.member.index.kernels.words import is_alphanumeric
-from fedanswer.member.text.lookups import OPTIONAL_LOOKUP, REQUIRED_LOOKUP
+from fedanswer.member.text.lookups import (
+    NO_LOOKUP,
+    OPTIONAL_LOOKUP,
+    REGROUPING_LOOKUP,
+    REQUIRED_LOOKUP,
+)
 
 MALFORMED = -1
 UNCLASSIFIED = 255
@@ -298,6 +303,9 @@ def _sum_lookups(batch: Array) -> None:
         required_count = optional_count = 0
         first_part = fields.part_offsets[fields.subject_offsets[index]]
         for part in range(first_part, fields.part_offsets[fields.subject_offsets[index + 1]]):
+            if fields.part_lookups[part] == REGROUPING_LOOKUP:
+                is_charged = fields.searches_masked_values[index] != 0
+                fields.part_lookups[part] = OPTIONAL_LOOKUP if is_charged else NO_LOOKUP
             required_count += fields.part_lookups[part] == REQUIRED_LOOKUP
             optional_count += fields.part_lookups[part] == OPTIONAL_LOOKUP
         fields.lookup_counts[index] = required_count

@@ -8,6 +8,7 @@ from fedanswer.member.text.layout import (
     MIN_CARD_LENGTH,
     NO_LOOKUP,
     OPTIONAL_LOOKUP,
+    REGROUPING_LOOKUP,
     REQUIRED_LOOKUP,
     TAX_ID_LENGTH,
     Workspace,
@@ -185,10 +186,7 @@ def _may_be_run(scan: Workspace, start: int, end: int) -> bool:
     if count_digits(scan.readings, start, end) < layout.MIN_RUN_LENGTH:
         number_end = match_digits(scan.text, 0, MIN_UNGUESSABLE_LENGTH, MIN_CARD_LENGTH)
         return match_field(scan.text, number_end, b" ", 1, 2) > 0  # "4839201755 01"
-    if scan.part_kind != _IDENTIFIER:  # Padding does not make an account long.
-        start = skip_zeros(scan.readings, start, end)
-    is_run = scan.part_kind != _PHONE and end - start >= layout.MIN_RUN_LENGTH
-    is_run = is_run and is_number(scan.readings, start, end)
+    is_run = scan.part_kind == _IDENTIFIER and is_number(scan.readings, start, end)
     digit_count = 0  # Of the current value, which may have hyphens.
     for index in range(scan.length if has_any(scan.text, 0, scan.length, b" /:|") else 0):
         if is_digit(scan.text[index]):
@@ -197,6 +195,20 @@ def _may_be_run(scan: Workspace, start: int, end: int) -> bool:
             digit_count = 0
         is_run |= digit_count >= MIN_WHOLE_LENGTH and is_digit(scan.text[0])
     return is_run
+
+
+def _may_be_regrouped(scan: Workspace, start: int, end: int) -> bool:
+    """Return whether a record may divide an account in two, or continue its spaced groups."""
+    if scan.part_kind == _PHONE or not is_number(scan.readings, start, end):
+        return False
+    digit_count = end - skip_zeros(scan.readings, start, end)
+    if digit_count >= MIN_UNGUESSABLE_LENGTH and has_any(scan.text, 0, scan.length, b" "):
+        for index in range(scan.value_count):
+            value = scan.values[index]
+            is_account = value.kind <= layout.ACCOUNT or scan.part_kind != _IDENTIFIER
+            if is_account and value.end - value.start == scan.length:
+                return True
+    return digit_count >= layout.MIN_RUN_LENGTH
 
 
 def classify_shape(scan: Workspace) -> int:
@@ -224,4 +236,6 @@ def classify_shape(scan: Workspace) -> int:
             is_masked |= _may_be_masked_number(
                 scan, value.reading_start, value.reading_end, has_plus
             )
-    return OPTIONAL_LOOKUP if is_masked else NO_LOOKUP
+    if is_masked:
+        return OPTIONAL_LOOKUP
+    return REGROUPING_LOOKUP if _may_be_regrouped(scan, start, end) else NO_LOOKUP
