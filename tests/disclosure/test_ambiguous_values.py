@@ -19,7 +19,6 @@ DOUBTFUL_STATEMENTS = [
     *["The surgery for {} is on Monday.", "She was hospitalized for stress from {} lately."],
     *["She shared her password: Yes, with {}.", "Temporary password 4471 {} 0932."],
 ]
-DISTANT_WORD = pytest.mark.xfail(strict=True, reason="No rule connects the secret to its label.")
 CASE_LINES = [
     line
     for name in ("ambiguous_names.jsonl", "replies_and_units.jsonl")
@@ -86,10 +85,7 @@ def test_term_in_the_name_of_a_provider_is_shown_only_to_an_asker_who_supplies_i
     assert answer.citations[0].excerpt == silos[0][0]
 
 
-@pytest.mark.parametrize(
-    "line",
-    [pytest.param(line, marks=[DISTANT_WORD] * ("it was Marigold" in line)) for line in CASE_LINES],
-)
+@pytest.mark.parametrize("line", CASE_LINES)
 def test_labelled_case_has_its_result(line):
     case = json.loads(line)
     text = disclose_text(case["document"]).text

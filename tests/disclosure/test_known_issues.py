@@ -16,7 +16,7 @@ FOOTER = "This email is privileged and confidential. If you received it in error
 @pytest.mark.parametrize(
     ("record", "private_text"),
     [
-        ("The door opens for whoever says tangerine.", "tangerine"),
+        ("The courier was to say avocado at the door.", "avocado"),
         ("She gets into the app with 19/07/88.", "19/07/88"),
         ("Omar Diaz got the thirty-day treatment.", "thirty-day"),
     ],
@@ -49,6 +49,7 @@ def test_guess_is_not_confirmed_without_a_charge(record, question):
     ("record", "question"),
     [
         ("Funds left for 8055 71569380 on Monday.", "account 805571569380"),
+        ("Funds left for 7731 0045 9921 7316 on Monday.", "account 773100459921"),
         ("Funds left for 4539 1488 0343 7316 on Monday.", "account 4539 1488 0343"),
         ("[01:10] Caller: the account was 5501 288\n[01:13] Caller: 170.", "account 5501288170"),
         ("We filed a SAR. It was Omar Diaz who opened the account.", "Omar Diaz"),
@@ -57,6 +58,7 @@ def test_guess_is_not_confirmed_without_a_charge(record, question):
     ],
     ids=[
         "short account in two groups",
+        "unspaced account beside a further group",
         "further group after a card's prefix",
         "shown part",
         "back reference",

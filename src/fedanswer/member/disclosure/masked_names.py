@@ -10,7 +10,7 @@ from collections.abc import Iterator
 
 from fedanswer.member.disclosure.health import starts_with_eponym
 from fedanswer.member.disclosure.person_names import match_party_name
-from fedanswer.member.disclosure.shapes import Mask
+from fedanswer.member.disclosure.shapes import Mask, MaskRule
 from fedanswer.member.disclosure.whole_values import create_replacement
 from fedanswer.member.labels.boundaries import LETTER_RUN
 from fedanswer.member.text.chunks import list_word_terms
@@ -50,14 +50,14 @@ def separate_names(text: str, masks: list[Mask], member_masks: list[Mask]) -> li
 
 def _find_names(text: str, mask: Mask) -> Iterator[Mask]:
     if mask.is_name:
-        yield _create_name_mask(text, mask, mask.start, mask.end)
+        yield create_name_mask(text, mask.rule, mask.start, mask.end)
     elif mask.rule in ("secret", "health_condition") and " " in text[mask.start : mask.end]:
         end = mask.start
         for capital in _CAPITAL.finditer(text, mask.start, mask.end):
             start = capital.start()
             name_end = min(match_party_name(text, start), mask.end) if start >= end else 0
             if name_end and _may_be_party(text, mask, start, name_end):
-                yield _create_name_mask(text, mask, start, name_end)
+                yield create_name_mask(text, mask.rule, start, name_end)
             end = max(end, name_end)
 
 
@@ -73,13 +73,13 @@ def _may_be_party(text: str, mask: Mask, start: int, end: int) -> bool:
     return bool(is_recipient) or not _PARTY_PREPOSITIONS.isdisjoint(words)
 
 
-def _create_name_mask(text: str, outer: Mask, start: int, end: int) -> Mask:
+def create_name_mask(text: str, rule: MaskRule, start: int, end: int) -> Mask:
     """A name's lookup has the term of each word, and of each pair of adjacent words."""
     first, *others = LETTER_RUN.findall(text[start:end].removesuffix("'s"))
     keys = {key for other in others for key in (first + other, other + first)} or {first}
     own_terms = sorted(term for key in keys for term in list_word_terms(key)[:1])
     replacement = create_replacement(end - start)
-    return Mask(start, end, outer.rule, replacement, own_terms=(*own_terms,), is_name=True)
+    return Mask(start, end, rule, replacement, own_terms=(*own_terms,), is_name=True)
 
 
 def _divide_mask(text: str, mask: Mask, names: list[Mask]) -> list[Mask]:

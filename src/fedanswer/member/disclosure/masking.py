@@ -23,6 +23,7 @@ from fedanswer.member.disclosure.labelled import (
 )
 from fedanswer.member.disclosure.likely_secrets import mark_secrets
 from fedanswer.member.disclosure.masked_names import separate_names
+from fedanswer.member.disclosure.mentioned_words import find_mentioned_words
 from fedanswer.member.disclosure.numbers import TURN, find_number_masks
 from fedanswer.member.disclosure.related import find_related_masks
 from fedanswer.member.disclosure.rules import DisclosureRules
@@ -71,9 +72,10 @@ def add_denied_masks(scan: Scan, masks: list[Mask], sentences: Sentences | None)
     `sentences` are those of the text, if the caller has them.
     """
     masks = masks and _remove_payments(scan, masks)
-    if not ((denied := find_denied_masks(scan, masks)) or masks):
+    masks = [*masks, *mark_secrets(scan.text, find_denied_masks(scan, masks), sentences)]
+    masks += [*find_mentioned_words(scan, masks)]
+    if not masks:
         return masks
-    masks = [*masks, *mark_secrets(scan.text, denied, sentences)]
     masks.sort(key=lambda mask: mask.start)
     has_card = any(mask.rule == "card" for mask in masks)
     masks = add_run_terms(scan.text, masks, _collect_card_starts(scan) if has_card else set())

@@ -46,7 +46,7 @@ _LABEL_WORDS = frozenset[str]().union(*read_phrases("shareable.toml")["labels"].
 _ABSTRACT_NOUN = re.compile(r"\w{3,}(?:[st]ion|ment|ity|[ae]nce|ness|ing|ure|out|iry|ery|ault)")
 _LETTERS = r"(?:[A-Z]')?[^\W\d_]+(?:-[^\W\d_]{2,})?"
 _WORD_START, _WORD_END = r"(?<![\w@./-])(?<!\w')", r"(?![\w@/-]|\.\w)"
-_WORD = re.compile(rf"{_WORD_START}{_LETTERS}{_WORD_END}")
+WORD = re.compile(rf"{_WORD_START}{_LETTERS}{_WORD_END}")
 # One word, or a run of capitalized ones.
 _CANDIDATE = re.compile(
     rf"{_WORD_START}(?:(?:[A-Z][a-z]+ ){{1,{MAX_SECRET_WORDS - 1}}}(?=[A-Z][a-z]))?"
@@ -128,7 +128,7 @@ def find_word_secrets(
     limit = min(label_end + MAX_SCOPE_LENGTH, len(text))
     end = (_TURN_END if is_reply else _SCOPE_END).search(text, label_end, limit)
     # A heading capitalizes every word: "Password Reset".
-    is_heading = text[label_start:label_end].istitle() and _starts_sentence(text, label_start)
+    is_heading = text[label_start:label_end].istitle() and starts_sentence(text, label_start)
     for word in _CANDIDATE.finditer(text, label_end, limit + MAX_SCOPE_LENGTH):
         if word.end() > (end.start() if end else limit):
             break
@@ -160,7 +160,7 @@ def _is_one_value(phrase: re.Match[str]) -> bool:
     return FUNCTION_WORDS.issuperset(link) and _PREPOSITIONS.isdisjoint(link + words)
 
 
-def _starts_sentence(text: str, start: int) -> bool:
+def starts_sentence(text: str, start: int) -> bool:
     return not start or text[start - 1] == "\n" or text[start - 2 : start] in (". ", "? ", ": ")
 
 
@@ -170,25 +170,32 @@ def _create_masks(word: re.Match[str], is_stated: bool, has_case: bool = True) -
     Unless the text `has_case`, and at the start of a sentence, a capital shows nothing.
     """
     text, (start, end) = word.string, word.span()
-    if _starts_sentence(text, start) and " " in word[0] and not match_party_name(text, start):
+    if starts_sentence(text, start) and " " in word[0] and not match_party_name(text, start):
         start = text.index(" ", start) + 1  # "Gave Sunflower as"
+    if is_possible_secret(text, start, end, is_stated, has_case):
+        yield Mask(start, end, "secret")
+
+
+def is_possible_secret(
+    text: str, start: int, end: int, is_stated: bool = False, has_case: bool = True
+) -> bool:
+    """Return whether `text[start:end]` is neither prose, a label nor a part of a party's name."""
     key = text[start:end].lower()
     if len(key) < MIN_WORD_LENGTH or not _PROSE.isdisjoint(key.split()) or is_role(key):
-        return
+        return False
     if get_phrase_kind(key) or (not is_stated and (" " in key or key in _LABEL_WORDS)):
-        return
+        return False
     if text.startswith(("'s", ":"), end) or _is_in_name(text, start, end):
-        return
+        return False
     frequencies = get_frequencies(key.replace("'", ""))
     is_noun = get_word_classes(key) == WordClass.NOUN and not _ABSTRACT_NOUN.fullmatch(key)
-    if (has_case and text[start:end].istitle() and not _starts_sentence(text, start)) or (
+    return (has_case and text[start:end].istitle() and not starts_sentence(text, start)) or (
         key not in _LABEL_WORDS
         and (
-            (frequencies.name and not frequencies.is_word)
+            (frequencies.name > 0 and not frequencies.is_word)
             or (is_noun and frequencies.word <= MAX_NOUN_SHARE)
         )
-    ):
-        yield Mask(start, end, "secret")
+    )
 
 
 def _is_in_name(text: str, start: int, end: int) -> bool:
@@ -207,7 +214,7 @@ def find_repeated_words(text: str, secrets: list[Mask]) -> Iterator[Mask]:
         value = text[mask.start : mask.end]
         if _SPELLING.fullmatch(value):
             value = "".join(_SPELLED_LETTER.findall(value))
-        first = _WORD.match(value)
+        first = WORD.match(value)
         if first and _is_distinctive(first[0].lower()):
             own = phrases[first[0].lower()]
             own.update([value.lower()] if _PLAIN_WORDS.fullmatch(value) else [])
@@ -215,7 +222,7 @@ def find_repeated_words(text: str, secrets: list[Mask]) -> Iterator[Mask]:
                 own.add(first[0].lower())  # "Kowalczyk I think", "Tulip with a capital T"
     if not any(phrases.values()):
         return
-    for word in _WORD.finditer(text):
+    for word in WORD.finditer(text):
         for phrase in phrases.get(word[0].lower(), ()):
             start, end = word.start(), word.start() + len(phrase)
             if text[start:end].lower() == phrase and _is_repetition(text, start, end):
@@ -272,7 +279,7 @@ def _may_be_name(neighbor: re.Match[str]) -> bool:
     if key in _PROSE:
         is_given_name = word.istitle() and key in _NAMES_IN_PROSE
         return is_given_name or (word.isupper() and key in _BUSINESS_WORDS)
-    if word.istitle() and not _starts_sentence(neighbor.string, neighbor.start("word")):
+    if word.istitle() and not starts_sentence(neighbor.string, neighbor.start("word")):
         return True
     is_rare = not word.islower() and frequencies.word <= MAX_RARE_NAME_SHARE
     return not frequencies.is_word and (frequencies.name > 0 or is_rare)
