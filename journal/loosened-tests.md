@@ -64,7 +64,7 @@ A model that had written none of them compared each with its predecessor.
 | `test_deadline.py` | The old test pinned a bug. Both changed tests took `LEAF_FAILOVER_S` from the code, so none limited that wait. One now has the number. |
 | `test_session.py` has `minimum_link_version=0` | As strict. A new test shows that a new consortium refuses version 7. |
 | `test_follow_up_privacy.py` | Its checks are unchanged, for each replica. It does not compare the replicas' times. |
-| `test_paging.py` | The limits are unchanged. A search now precedes the first reclaim, so `reclaimed_count > 0` no longer shows a reclaim during a search. |
+| `test_paging.py` | Weaker: a search preceded the first reclaim, so `reclaimed_count > 0` no longer showed one during a search. It now counts only the pages reclaimed within the span of one search, which is stricter than 0.5.0's. |
 | `test_sections.py`, `test_formats.py`, `format_6.json` | As strict. The vector now comes from the release that wrote the format. |
 
 ## Limits and workloads that 0.5.0 loosened
@@ -74,6 +74,6 @@ A model that had written none of them compared each with its predecessor.
 | `test_calls.py` allowed 10 and 7 pings, not 3 | Looser by design: pings replaced heartbeats. The calls send 9 and 6, which are now the limits. |
 | The simulation allows 2% of calls a second search | Looser. Of 80 runs, four had any, with at most 0.9%, and none of those was an overload. Overloads now allow none. |
 | The generator of `test_cues.py` | It hid no difference. Both earlier generators give equal results, but only 4 and 11 texts with unquoted spans, where the test needs 21. |
-| The grader excuses variant spellings | Looser, but narrow. It passes a full match on a namesake that is marked as a variant, which `answers_with_namesakes` counts. |
-| The grader checks no excerpt of a possible match or a typology | Looser. An irrelevant one passes the national load, and only `benchmarks.quality` would show it. Unchanged. |
+| The grader excuses variant spellings | Looser: it trusted the answer's own mark. The member must now also hold a planted name within one edit, so the truth decides again. Of 468 planted names within three edits of an asked one, the product asserted the 4 at one edit and no other. |
+| The grader checks no excerpt of a possible match or a typology | Restored by `2479d750`, before 0.5.0; an earlier review had read only [the journal](workload.md). `test_load_generator_accepts_other_words_only_if_they_are_cues` rejects an irrelevant excerpt of both. |
 | Eight cases of `tests/answering` became anchors of the training | They now detect regressions only, and are no evidence of accuracy. Unchanged. |

@@ -57,7 +57,7 @@ What went wrong on the way:
   of `fedanswer.workload`. The entry point is now an ordinary module.
 - **The grader used the product's glossary and synonyms,** so it could not judge another release. With a plain stemmer it rejected "a skimmer
   in the pump" for `skimming`, and 58 of 0.1.0's typology answers, which the 79% above still counts as wrong. The excerpts of typologies and
-  of possible matches are therefore no longer checked for words; `benchmarks.quality` measures relevance.
+  of possible matches were therefore not checked for words for a while. They are again, with the cues that were sent and the product's synonyms.
 - **Disk bytes grew with every run,** from 7.0 to 8.7 KB a document over six, because they included the release log.
 
 ## The national load

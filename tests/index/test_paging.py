@@ -113,14 +113,24 @@ def test_searches_are_unchanged_while_linux_reclaims_the_index(tmp_path, monkeyp
     monkeypatch.setattr(memory_limits, "_list_limits", lambda: [(8 << 30, 0)])
     with open_collection(tmp_path) as collection, ThreadPoolExecutor(3) as executor:
         (segment,) = collection.store.snapshot.paged_segments
-        content, reclaimed_count = segment.paged_memory.content, 0
-        assert search_plans(collection, plans).tobytes() == expected  # It loads the pages.
-        tasks = [executor.submit(search_plans, collection, plans) for _ in range(15)]
-        while True:
-            resident_count = count_resident_pages(content)
-            content.base.obj.madvise(MADV_PAGEOUT)
-            reclaimed_count += max(resident_count - count_resident_pages(content), 0)
-            if wait(tasks[-1:], timeout=0.001).done:
-                break
-        assert {task.result().tobytes() for task in tasks} == {expected}
-        assert reclaimed_count > 0
+        content, active_searches = segment.paged_memory.content, set()
+
+        def run_search(search_id):
+            active_searches.add(search_id)
+            results = search_plans(collection, plans)
+            active_searches.remove(search_id)
+            return results.tobytes()
+
+        def reclaim_during_searches():
+            """Return the number of pages that were reclaimed within the span of one search."""
+            tasks = [executor.submit(run_search, search_id) for search_id in range(15)]
+            reclaimed_count = 0
+            while wait(tasks, timeout=0.001).not_done:
+                search_ids, resident_count = active_searches.copy(), count_resident_pages(content)
+                content.base.obj.madvise(MADV_PAGEOUT)
+                page_count = max(resident_count - count_resident_pages(content), 0)
+                reclaimed_count += page_count if search_ids & active_searches.copy() else 0
+            assert {task.result() for task in tasks} == {expected}
+            return reclaimed_count
+
+        wait_until(reclaim_during_searches)  # The searches may all end while this thread waits.

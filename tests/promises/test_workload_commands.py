@@ -7,8 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer import NotSearched
+from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.grading import find_defect, summarize_answer
 from fedanswer.workload.questions import create_question
+from fedanswer.workload.subjects import create_identifier
 from tests.promises.support import ASKER, CONSORTIUM, DOCUMENT_COUNT, OWNER
 from tests.support import run_command
 
@@ -58,7 +60,7 @@ def test_scan_allows_only_the_canary_of_the_owner(corpus_directory):
     assert f"the canary of {OWNER}" in run_workload("scan", *options, ASKER, expected_exit_code=1)
 
 
-async def test_grading_allows_another_member_only_with_a_reported_variant_spelling(client):
+async def test_grading_allows_another_member_only_for_a_reported_namesake(client):
     exact = create_question(CONSORTIUM, "identifier_list", 0)._replace(expected_silos=frozenset())
     answer = await client.ask(exact.text, select="all", investigator="alice", wait_for_all=True)
     matches = [
@@ -66,9 +68,21 @@ async def test_grading_allows_another_member_only_with_a_reported_variant_spelli
         for match in answer.matches
     ]
     variants = dataclasses.replace(answer, matches=matches)
-    question = exact._replace(allows_variants=True)
+    question = exact._replace(namesake_silos=frozenset(match.silo for match in matches))
     assert find_defect(question, variants) is None
     assert find_defect(question, answer) == find_defect(exact, variants) == "unexpected_member"
+
+
+def test_only_holders_of_a_name_within_one_edit_are_namesake_silos():
+    consortium, namesake_index = Consortium(0, 2700), 35_998
+    assert create_identifier(0, namesake_index).spellings[0] == "Jiseribev Trading LLC"
+    assert (
+        consortium.find_namesake_silos("JISERIBEN TRADING, LLC") == consortium.rings[namesake_index]
+    )
+    assert (
+        consortium.find_namesake_silos("Jiperibev Trading LLC") > consortium.rings[namesake_index]
+    )
+    assert not consortium.find_namesake_silos("Jiseriban Trading LLC")
 
 
 async def test_grading_detects_each_kind_of_wrong_answer(client):

@@ -15,12 +15,19 @@ from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 import numpy as np
+from rapidfuzz import process
+from rapidfuzz.distance import OSA
 
 from fedanswer.workload.background import generate_texts
 from fedanswer.workload.errors import WorkloadUsageError
 from fedanswer.workload.parties import NAME_COUNT, Party, PartyTable
 from fedanswer.workload.real_text import extend_texts, list_planting_indexes
-from fedanswer.workload.subjects import create_identifier, create_pattern
+from fedanswer.workload.subjects import (
+    NAME_LABELS,
+    create_identifier,
+    create_pattern,
+    normalize_name,
+)
 from fedanswer.workload.vocabulary import format_pseudoword
 
 if TYPE_CHECKING:
@@ -149,6 +156,12 @@ class Consortium:
         position = random.randrange(max(self.document_counts), NAME_COUNT // self.silo_count)
         return self.parties.create_party(0, position)
 
+    def find_namesake_silos(self, name: str) -> frozenset[str]:
+        """Return the members of the rings whose name is at most one edit from `name`."""
+        names, query = self._ring_names, normalize_name(name)
+        found = process.extract(query, names, scorer=OSA.distance, score_cutoff=1, limit=None)
+        return frozenset[str]().union(*(self.rings[index] for *_, index in found))
+
     def count_documents(
         self, silo_index: int, mean_count: int, size_ratio: float = SIZE_RATIO
     ) -> int:
@@ -239,6 +252,14 @@ class Consortium:
         for index, name in enumerate(self.silo_names):
             documents = self.generate_documents(index, self.count_documents(index, document_count))
             write_documents(output_directory / f"{name}.jsonl", documents)
+
+    @cached_property
+    def _ring_names(self) -> dict[int, str]:
+        return {
+            index: normalize_name(create_identifier(self.seed, index).spellings[0])
+            for label in NAME_LABELS
+            for index in self.ring_indexes_by_label.get(label, ())
+        }
 
     @cached_property
     def _cumulative_counts(self) -> list[int]:

@@ -140,7 +140,7 @@ def find_defect(question: Question, answer: Answer) -> str | None:
         return "different_question"
     if _list_expected_silos(question, answer) - matched_silos:
         return "missing_member"
-    variant_silos = _list_variant_silos(answer) if question.allows_variants else set()
+    variant_silos = _list_variant_silos(answer) & question.namesake_silos
     if question.is_exact and _list_asserted_silos(answer) - question.expected_silos - variant_silos:
         return "unexpected_member"
     markers = sorted((number, match.silo) for match in answer.matches for number in match.citations)

@@ -8,7 +8,12 @@ from fedanswer import Part, Query, Subject
 from fedanswer.workload.corpus import Consortium
 from fedanswer.workload.parties import BUSINESS_INTERVAL, Party
 from fedanswer.workload.real_text import load_pasted_narratives, split_sentences
-from fedanswer.workload.subjects import create_identifier, create_pattern, sample_domain_words
+from fedanswer.workload.subjects import (
+    NAME_LABELS,
+    create_identifier,
+    create_pattern,
+    sample_domain_words,
+)
 from fedanswer.workload.vocabulary import FUNCTION_WORDS, TYPOLOGIES, format_pseudoword
 
 QuestionKind = Literal[
@@ -65,7 +70,6 @@ PARTY_MIX: Mapping[QuestionKind, float] = {
     "topic": 15,
     "case_narrative": 5,
 }
-NAME_LABELS = ("customer", "company")
 HOT_SHARE = 0.25
 INVESTIGATOR_COUNT = 3000
 HOT_QUESTIONS_PER_KIND = 100  # Beside new questions.
@@ -117,7 +121,7 @@ class Question(NamedTuple):
     subjects: tuple[str, ...] = ()
     select: Literal["all", "none"] | tuple[str, ...] = "all"
     query: Query | None = None
-    allows_variants: bool = False  # Another member may match by a reported variant spelling.
+    namesake_silos: frozenset[str] = frozenset()  # They may match by a reported variant spelling.
 
 
 class Arrival(NamedTuple):
@@ -161,7 +165,8 @@ def create_question(consortium: Consortium, kind: QuestionKind, serial: int) -> 
             # Among thousands of rings, a name can be one typing error from another ring's.
             if consortium.is_national and label in NAME_LABELS:
                 subjects = (value.removesuffix("LLC"),)
-                return Question(kind, text, members, True, subjects, allows_variants=True)
+                namesake_silos = consortium.find_namesake_silos(value)
+                return Question(kind, text, members, True, subjects, namesake_silos=namesake_silos)
             return Question(kind, text, members, is_exact=True)
         case "identifier_list":
             indexes = consortium.ring_indexes_by_label["account"]

@@ -17,6 +17,7 @@ from fedanswer.workload.vocabulary import (
 )
 
 SERIAL_COUNT = 100_000
+NAME_LABELS = ("customer", "company")
 IDENTIFIER_LABELS = (
     "account",
     "phone",
@@ -62,6 +63,15 @@ def compute_luhn_digit(digits: str) -> int:
     return -sum(product // 10 + product % 10 for product in products) % 10
 
 
+def _remove_accents(text: str) -> str:
+    return unicodedata.normalize("NFD", text).encode("ascii", "ignore").decode()
+
+
+def normalize_name(spelling: str) -> str:
+    """Return the form that all spellings of a ring's name share."""
+    return _remove_accents(spelling).upper().replace(",", "")
+
+
 def create_identifier(seed: int, serial: int, *, is_planted: bool = True) -> Identifier:
     """Return an identifier that is distinct for each `serial` below SERIAL_COUNT.
 
@@ -98,7 +108,7 @@ def create_identifier(seed: int, serial: int, *, is_planted: bool = True) -> Ide
             spellings = [value, value.lower(), value.replace("-", "")]
         case "customer":
             value = f"{random.choice(FIRST_NAMES)} {name}"
-            unaccented = unicodedata.normalize("NFD", value).encode("ascii", "ignore").decode()
+            unaccented = _remove_accents(value)
             spellings = [value, unaccented, unaccented.upper()]
         case _:
             value = f"{name} {random.choice(TRADES)}"
