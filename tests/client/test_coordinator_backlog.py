@@ -1,13 +1,22 @@
-"""A coordinator whose event loop is slow must still empty its listener's backlog."""
+"""A coordinator or a gateway whose event loop is slow must still empty its listener's backlog."""
 
 import asyncio
 import gc
 import select
 import socket
 from contextlib import ExitStack, asynccontextmanager, suppress
+from unittest.mock import Mock
 
+import psutil
+import pytest
 import uvloop
+from aiohttp import web
 
+from fedanswer.cluster.ports import reserve_addresses
+from fedanswer.common.config import parse_address
+from fedanswer.common.protocol.connection_pool import ConnectionPool
+from fedanswer.member.gateway import server as gateway_server
+from fedanswer.operator.coordinator import server as coordinator_server
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.operator.coordinator.server import Coordinator
 
@@ -38,6 +47,17 @@ async def run_coordinator():
         await serving
 
 
+@asynccontextmanager
+async def run_gateway_listener():
+    """Yield the endpoint of a gateway without routes."""
+    with reserve_addresses(1) as [address]:
+        await (runner := web.AppRunner(web.Application())).setup()
+        config = Mock(listen_address=address, tls_certificate_file=None)
+        async with gateway_server._start_listener(config, runner, ConnectionPool(1000)):
+            yield parse_address(address)
+        await runner.cleanup()
+
+
 async def count_iterations_until_readable(connections):
     poller, iteration_count = select.poll(), 0
     for connection in connections:
@@ -48,9 +68,26 @@ async def count_iterations_until_readable(connections):
     return iteration_count
 
 
-def test_backlog_needs_fewer_iterations_than_connections():
-    async def count_iterations():
+def test_burst_leaves_descriptors_under_a_low_limit(monkeypatch):
+    async def measure_descriptor_count():
         async with run_coordinator() as endpoint:
+            with ExitStack() as stack:
+                for _ in range(500):
+                    stack.enter_context(socket.create_connection(endpoint))
+                counts = []
+                for _ in range(100):
+                    counts.append(psutil.Process().num_fds())
+                    await asyncio.sleep(0)
+                return max(counts) - counts[0]
+
+    monkeypatch.setattr(coordinator_server, "get_descriptor_limit", lambda: 256)
+    assert 64 <= uvloop.run(measure_descriptor_count()) <= 256 - 128
+
+
+@pytest.mark.parametrize("run_server", [run_coordinator, run_gateway_listener])
+def test_backlog_needs_fewer_iterations_than_connections(run_server):
+    async def count_iterations():
+        async with run_server() as endpoint:
             with ExitStack() as stack:
                 connections = [
                     stack.enter_context(socket.create_connection(endpoint)) for _ in range(120)

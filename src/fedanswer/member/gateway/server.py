@@ -5,7 +5,7 @@ import logging
 import ssl
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import AbstractAsyncContextManager, closing
 from functools import partial
 from pathlib import Path
 
@@ -13,7 +13,8 @@ import prometheus_client
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from fedanswer.common.config import parse_address, read_config
+from fedanswer.common.acceptor import accept_connections
+from fedanswer.common.config import read_config
 from fedanswer.common.errors import UsageError
 from fedanswer.common.http_connection import PooledConnection
 from fedanswer.common.logs import log_event
@@ -41,7 +42,6 @@ from fedanswer.member.gateway.webhook import Webhook
 MAX_HEADER_BYTES = 2**15
 MAX_CONNECTIONS = 32_768
 RESERVED_DESCRIPTORS = 128
-LISTEN_BACKLOG = 4096
 SHUTDOWN_TIMEOUT_S = 10
 IDLE_TIMEOUT_S = 30  # Until the headers of a connection's next request are complete.
 
@@ -83,7 +83,7 @@ async def serve_gateway(config: GatewayConfig, stop: asyncio.Event) -> None:
             await runner.setup()
             tasks = list(map(start_supervised_task, loops))
             try:
-                with closing(await _start_listener(config, runner, pool)):
+                async with _start_listener(config, runner, pool):
                     log_event("gateway_started", url=config.origin, sign_in=sign_in.method)
                     await stop.wait()
             finally:
@@ -107,18 +107,15 @@ def _read_desk_profile(config: GatewayConfig, member: str) -> Profile | None:
     return profile
 
 
-async def _start_listener(
+def _start_listener(
     config: GatewayConfig, runner: web.AppRunner, pool: ConnectionPool
-) -> asyncio.Server:
+) -> AbstractAsyncContextManager[None]:
     options = {"max_field_size": MAX_HEADER_BYTES, "keepalive_timeout": IDLE_TIMEOUT_S}
     create_protocol: Callable[[], asyncio.Protocol]
     create_protocol = partial(PooledConnection, runner, pool, **options)
     if context := _load_tls_context(config):
         create_protocol = partial(PooledHandshake, create_protocol, pool, context)
-    loop = asyncio.get_running_loop()
-    return await loop.create_server(
-        create_protocol, *parse_address(config.listen_address), backlog=LISTEN_BACKLOG
-    )
+    return accept_connections(config.listen_address, create_protocol, RESERVED_DESCRIPTORS)
 
 
 def _load_tls_context(config: GatewayConfig) -> ssl.SSLContext | None:

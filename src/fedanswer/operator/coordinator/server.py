@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import socket
 import sys
 import time
 from collections.abc import Callable
@@ -15,7 +14,7 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
-from fedanswer.common.acceptor import LISTEN_BACKLOG, accept_forever
+from fedanswer.common.acceptor import accept_connections
 from fedanswer.common.config import parse_address
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.http_connection import PooledConnection
@@ -29,7 +28,7 @@ from fedanswer.common.protocol.policy import AttestedManifest, Policy, PolicyCha
 from fedanswer.common.protocol.policy_exchange import MAX_POLICY_MESSAGE_BYTES
 from fedanswer.common.protocol.proposals import Ballot, combine_approvals
 from fedanswer.common.protocol.signatures import Signed
-from fedanswer.common.tasks import start_supervised_task, start_task
+from fedanswer.common.tasks import start_supervised_task
 from fedanswer.common.websocket_bridge import MAX_CHUNK_BYTES, bridge_stream
 from fedanswer.common.work_pacer import WorkPacer
 from fedanswer.operator.coordinator.bodies import BodyBuffers
@@ -44,7 +43,6 @@ Result = TypeVar("Result")
 
 DRAIN_TIMEOUT_S = 3.0
 KEY_CREATION_TIMEOUT_S = 240.0
-MAX_ACCEPTED_PER_ITERATION = 64  # More handshakes at once would delay the open relays.
 MAX_HTTP_CONNECTIONS = 1024  # Beside the relays.
 MAX_CONCURRENT_CALLS = 32  # Of each kind that a POST makes to the enclaves.
 MAX_VETO_LIST_BYTES = 2**16
@@ -54,15 +52,6 @@ RESERVED_DESCRIPTORS = 128
 def _respond_with_json(value: object, status: int = 200) -> web.Response:
     body = msgspec.json.encode(value)
     return web.Response(body=body, status=status, content_type="application/json")
-
-
-def _create_listeners(address: str) -> list[socket.socket]:
-    """Listen at every IP address of the host in `address`."""
-    results = socket.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
-    return [
-        socket.create_server(endpoint, family=family, backlog=LISTEN_BACKLOG)
-        for family, *_, endpoint in dict.fromkeys(results)
-    ]
 
 
 class Coordinator:
@@ -89,21 +78,17 @@ class Coordinator:
         runner = web.AppRunner(self._create_application(), shutdown_timeout=0.5)
         await runner.setup()
         create_protocol = partial(PooledConnection, runner, self._pool)
-        acceptors = [
-            start_task(accept_forever(listener, create_protocol, MAX_ACCEPTED_PER_ITERATION))
-            for listener in _create_listeners(self._config.listen_address)
-        ]
-        log_event("listening", address=self._config.listen_address)
-        poller = start_supervised_task(self._monitor.poll_forever)
-        ticker = start_supervised_task(self._pool.tick_forever)
-        pinger = start_supervised_task(self._upstreams.run_forever)
-        await stop.wait()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                await asyncio.gather(*(relay.drain() for relay in self._relays))
-        for task in (poller, ticker, pinger, *acceptors):
-            task.cancel()
-        await asyncio.wait(acceptors)
+        address, spare_count = self._config.listen_address, get_descriptor_limit() // 2
+        async with accept_connections(address, create_protocol, spare_count):
+            log_event("listening", address=address)
+            loops = self._monitor.poll_forever, self._pool.tick_forever, self._upstreams.run_forever
+            tasks = list(map(start_supervised_task, loops))
+            await stop.wait()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(DRAIN_TIMEOUT_S):
+                    await asyncio.gather(*(relay.drain() for relay in self._relays))
+            for task in tasks:
+                task.cancel()
         # `cleanup` stops reading at once, but would keep the tunnels open for another second.
         for writer in self._tunnel_writers:
             writer.transport.abort()
