@@ -1,11 +1,14 @@
 """Cases, shares, watches and screenings with concurrent moves, a full disk and lost answers."""
 
 import asyncio
+import errno
+import os
 import threading
 from contextlib import closing
 from datetime import UTC, date, datetime, timedelta
 from itertools import count
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -14,9 +17,11 @@ from fedanswer import Query, RefusalError, Subject
 from fedanswer.member.gateway import history as history_module
 from fedanswer.member.gateway import screenings as screenings_module
 from fedanswer.member.gateway import watches as watches_module
+from fedanswer.member.gateway import write_journal
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import CaseAssignment, History, HistoryQuery, HistorySearch
 from fedanswer.member.gateway.people import People
+from fedanswer.member.gateway.questions import Ask, Questions
 from fedanswer.member.gateway.screenings import ResumeRequest, ScreeningRequest, Screenings
 from fedanswer.member.gateway.sessions import create_person
 from fedanswer.member.gateway.shares import ShareRequest, Shares
@@ -231,6 +236,32 @@ async def test_answer_joins_its_case_after_a_stop_on_a_full_disk(gateway):
     await gateway.restart(b"n" * 32)
     assert await gateway.list_case_ids(first_id) == ({first_id, *answer_ids}, [])
     assert (await gateway.history.find_answer(ALICE, "a")).id in answer_ids
+
+
+async def test_full_disk_refuses_questions_before_it_would_lose_their_entries(gateway, monkeypatch):
+    def write_within_file(descriptor, content, offset):
+        if offset + len(content) > os.fstat(descriptor).st_size:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return write_bytes(descriptor, content, offset)
+
+    async def ask_question():
+        client = SimpleNamespace(ask=lambda question, **each: gateway.client.ask(question, **each))
+        questions = Questions(gateway.database, gateway.history, client)
+        return (await questions.ask_question(ALICE, Ask(QUERY, case_reference="FR-1"))).id
+
+    monkeypatch.setattr(write_journal, "RESERVED_BYTES", 2**14)
+    write_bytes = os.pwrite
+    os.ftruncate(gateway.database._journal._descriptor, write_journal.RESERVED_BYTES)
+    monkeypatch.setattr(os, "pwrite", write_within_file)
+    answer_ids = [await ask_question()]
+    await gateway.set_disk_full(True)
+    with expect_error("storage_failed"):
+        for _ in range(200):
+            answer_ids.append(await ask_question())
+    assert len(gateway.client.answers) == len(answer_ids) > 20
+    await gateway.restart()
+    answer_ids.append(await ask_question())
+    assert await gateway.list_case_ids(answer_ids[0]) == (set(answer_ids), [])
 
 
 async def test_screening_stops_on_a_full_disk_and_resumes_uncharged(gateway):

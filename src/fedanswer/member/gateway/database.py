@@ -201,6 +201,12 @@ class Database:
             message = f"The gateway cannot write to its disk, which lacks unsaved_{count=} changes"
             raise FedanswerError("storage_failed", message)
 
+    def require_capacity(self) -> None:
+        """Raise FedanswerError if a restart could lose another failed write."""
+        if self._unsaved and self._journal.is_full:
+            message = "The gateway cannot write to its disk, so it could not keep another answer"
+            raise FedanswerError("storage_failed", message)
+
     async def retry_writes_forever(self) -> None:
         while True:
             await asyncio.sleep(SAVE_RETRY_INTERVAL_S)

@@ -118,6 +118,7 @@ def explain_limit(error: RefusalError) -> RefusalError:
 class Questions:
     def __init__(self, database: Database, history: History, client: AsyncClient) -> None:
         self._request_keys = RequestKeys(database, client)
+        self._database = database
         self._history = history
         self._client = client
         self._request_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -150,6 +151,7 @@ class Questions:
     async def wait_for_missed(self, person: Person, answer_id: str) -> Answer:
         """Return a second saved answer with the late replies, or the same one if there are none."""
         first = await self._history.fetch_own_answer(person, answer_id)
+        self._database.require_capacity()
         answer = await self._client.wait_for_missed(first, investigator=person.investigator)
         await self._history.add_derived_answer(first, answer)
         return answer
@@ -168,6 +170,7 @@ class Questions:
                 call = msgspec.structs.replace(ask, exclude_silos=frozenset())
                 call_digest = (await self._compute_digests(person, call))[0]
             fields["call_id"] = bytes.fromhex(call_digest)[:CALL_ID_BYTES]
+        self._database.require_capacity()
         try:
             answer = await self._client.ask(investigator=person.investigator, **fields)
         except RefusalError as error:

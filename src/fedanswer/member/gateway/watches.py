@@ -345,6 +345,7 @@ class Watches:
             until=None,
             imported_since=imported_since,
         )
+        self._database.require_capacity()
         return await self._client.ask(
             query,
             investigator=person.investigator,

@@ -10,7 +10,7 @@ from fedanswer.common.config import PRIVATE_MODE
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.encoding import LENGTH_BYTES
 
-RESERVED_BYTES = 2**20  # About 2,000 answers.
+RESERVED_BYTES = 2**21  # Half is for about 2,000 answers, and half for the requests in progress.
 
 Entry = tuple[str, list[object]]  # A queue, and a statement's text and parameters.
 
@@ -20,7 +20,7 @@ class WriteJournal:
 
     def __init__(self, path: Path) -> None:
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, PRIVATE_MODE)
-        self._size = 0
+        self._size, self._has_lost_entry = 0, False
         self.entries: list[Entry] = []  # Those of the previous process.
         content = path.read_bytes()
         with suppress(msgspec.DecodeError):  # The zeros, or an entry that a crash cut off.
@@ -32,12 +32,19 @@ class WriteJournal:
         if len(content) < RESERVED_BYTES:
             self._write_bytes(bytes(RESERVED_BYTES - len(content)), len(content))
 
+    @property
+    def is_full(self) -> bool:
+        return self._has_lost_entry or self._size > RESERVED_BYTES // 2
+
     def append_entry(self, entry: Entry) -> None:
         content = msgspec.msgpack.encode(entry)
         if self._write_bytes(len(content).to_bytes(LENGTH_BYTES) + content, self._size):
             self._size += LENGTH_BYTES + len(content)
+        else:
+            self._has_lost_entry = True
 
     def clear_entries(self) -> None:
+        self._has_lost_entry = False
         if self._size and self._write_bytes(bytes(self._size), 0):
             self._size = 0
 
