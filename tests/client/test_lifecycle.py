@@ -11,9 +11,9 @@ from unittest import mock
 
 import pytest
 
-from fedanswer import AsyncClient, Client, RefusalError
+from fedanswer import AsyncClient, Client, Query, RefusalError, Subject
 from fedanswer.cli import audit
-from fedanswer.member.client import fetching
+from fedanswer.member.client import fetching, window
 from fedanswer.member.client.calls import TIMED_OUT
 from fedanswer.member.client.fetching import FetchQueue
 from tests.support import expect_error
@@ -41,6 +41,26 @@ def test_client_from_before_a_fork_works_in_both_processes(profile_file, is_used
         child.join(60)
         assert child.exitcode == 0
         assert client.ask(QUESTION, investigator="alice").matches
+
+
+@pytest.mark.parametrize(
+    ("question", "options", "expected_code"),
+    [
+        ("Ann Lee " * 4000, {}, "question_too_long"),
+        (Query(subjects=[Subject(name="Ann Lee")] * 65), {}, "too_many_identifiers"),
+        ("Ann Lee", {"exclude_silos": list(map(str, range(3001)))}, "invalid_request"),
+        ("Ann Lee", {"excerpt_silos": list(map(str, range(3001)))}, "invalid_request"),
+    ],
+    ids=["text", "subjects", "exclude_silos", "excerpt_silos"],
+)
+async def test_oversized_call_does_not_wait_for_a_busy_parser(
+    profile_file, monkeypatch, question, options, expected_code
+):
+    monkeypatch.setattr(window, "MAX_PREPARING_COST", 0)
+    monkeypatch.setattr(window, "LIGHT_COST", 0)
+    async with AsyncClient.from_profile(profile_file) as client:
+        with expect_error(expected_code):
+            await client.ask(question, investigator="alice", **options)
 
 
 def test_async_client_works_on_a_second_event_loop(profile_file):

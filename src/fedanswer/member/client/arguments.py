@@ -14,7 +14,8 @@ import msgspec
 from fedanswer.common.errors import RefusalError
 from fedanswer.common.protocol.credentials import InvestigatorName
 from fedanswer.common.protocol.encoding import encode_message
-from fedanswer.common.protocol.query import Query
+from fedanswer.common.protocol.policy import MAX_MEMBERS
+from fedanswer.common.protocol.query import MAX_QUESTION_LENGTH, MAX_SUBJECTS, Query, validate_query
 from fedanswer.common.protocol.requests import DEFAULT_PURPOSE, SUBJECTS_PER_COST_UNIT, Ask
 from fedanswer.common.selection import Selection
 
@@ -58,6 +59,17 @@ _convert_known_investigator = lru_cache(maxsize=4096)(_convert_investigator)
 def validate_investigator(name: object) -> str:
     """msgspec compiles the constraints in each conversion, so valid names are cached."""
     return _convert_known_investigator(name) if type(name) is str else _convert_investigator(name)
+
+
+def validate_lengths(question: object, **silo_lists: object) -> None:
+    """Refuse what is too long at once, since a wait for the parser can end as `overloaded`."""
+    if isinstance(question, Query) and isinstance(question.subjects, Sized):
+        if len(question.subjects) > MAX_SUBJECTS:
+            validate_query(Query(subjects=question.subjects))
+    elif isinstance(question, str) and len(question) > MAX_QUESTION_LENGTH:
+        prepare_ask(question)
+    if any(isinstance(names, list) and len(names) > MAX_MEMBERS for names in silo_lists.values()):
+        validate_argument("ask", {"query": {}, **silo_lists}, Ask)
 
 
 def estimate_cost(question: object) -> int:

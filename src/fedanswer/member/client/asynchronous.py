@@ -43,6 +43,7 @@ from fedanswer.member.client.arguments import (
     measure_question,
     validate_argument,
     validate_investigator,
+    validate_lengths,
 )
 from fedanswer.member.client.calls import Call
 from fedanswer.member.client.directory import CoordinatorApi
@@ -183,6 +184,8 @@ class AsyncClient:
             PartyFilter(roles, dispositions) if (roles, dispositions) != ((), ()) else None
         )
         is_bulk = self._profile.is_bulk if is_bulk is None else is_bulk
+        excluded, quoted = _list_names(exclude_silos), _list_names(excerpt_silos)
+        validate_lengths(question, exclude_silos=excluded, excerpt_silos=quoted)
         create_operation = partial(
             create_ask,
             question,
@@ -195,8 +198,8 @@ class AsyncClient:
             page=page,
             wait_for_all=wait_for_all,
             call_id=os.urandom(CALL_ID_BYTES) if call_id is None else call_id,
-            exclude_silos=_list_names(exclude_silos),
-            excerpt_silos=_list_names(excerpt_silos),
+            exclude_silos=excluded,
+            excerpt_silos=quoted,
             exclude_exhausted=exclude_exhausted,
             is_bulk=is_bulk,
         )
