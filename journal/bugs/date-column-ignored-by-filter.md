@@ -10,6 +10,6 @@
 
 **Rejected:** More headings for `created_at`. That date is a part of a row's ID and of its retraction keys, so retracted rows would have returned, and tables with `03/04/2026` would have failed.
 
-**Cost:** Stored rows need another import. A filter still omits undated records without naming their member.
+**Cost:** Stored rows need another import.
 
 **Test:** `tests/answering/test_grades.py`

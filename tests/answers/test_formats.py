@@ -9,6 +9,7 @@ import pytest
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.grades import (
+    FirstPageState,
     Grade,
     Omission,
     PageState,
@@ -137,6 +138,17 @@ def test_work_limit_of_a_pattern_is_no_gap_of_a_subject():
     replies.records["page_states"][1, 0] = PageState.WORK_LIMIT
     coverage = compute_coverage(replies.compose_answer())
     assert (coverage.gaps, coverage.partly_searched_silos) == ([[]], ["bank-1"])
+
+
+def test_dated_answer_names_the_members_with_undated_records():
+    replies = Replies(Query(subjects=[Subject(name="Lena Marchetti")], since=date(2026, 3, 1)), 5)
+    replies.records["page_states"][1:4, 0] = *FirstPageState, PageState.WORK_LIMIT
+    answer = replies.compose_answer()
+    assert [(item.text, item.silos) for item in answer.not_searched] == [
+        ("records without a date", ["bank-1", "bank-2"]),
+        ("records with a part of the pattern", ["bank-2", "bank-3"]),
+    ]
+    assert compute_coverage(answer).gaps == [[]]
 
 
 def test_citation_says_whether_its_record_was_edited():

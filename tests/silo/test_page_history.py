@@ -2,16 +2,16 @@
 
 import secrets
 import time
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from random import Random
 
 import pytest
 
 from fedanswer import parse_question
-from fedanswer.common.protocol import plans
+from fedanswer.common.protocol import plans, requests
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.fanout import create_batch_key
-from fedanswer.common.protocol.grades import CALL_ID_BYTES, PageState, SiloFlag
+from fedanswer.common.protocol.grades import CALL_ID_BYTES, FirstPageState, PageState, SiloFlag
 from fedanswer.common.protocol.pages import NO_PAGE_TOKEN, create_page_token, shorten_call_id
 from fedanswer.common.protocol.query import MAX_PAGE
 from fedanswer.member.silo.release import page_history
@@ -206,3 +206,31 @@ async def test_merge_that_reorders_equal_records_between_pages_is_reported(silo)
         merged_ids, _ = await ask_tagged_page(1, "bank-1/eve")
         _, state = await ask_tagged_page(2, "bank-1/bob")
     assert state == (PageState.CONTINUOUS if merged_ids == first_ids else PageState.SHIFTED)
+
+
+MARCH, APRIL = date(2026, 3, 1), datetime(2026, 4, 1, tzinfo=UTC)
+
+
+async def list_dated_states(silo, **fields):
+    """Return the states of two dated first pages, a dated second page and an undated query."""
+    options = [{"since": MARCH}, {"until": MARCH}, {"since": MARCH, "page": 2}, {}]
+    batch = [create_plan("", ["account:7700112233"], **each) for each in options]
+    return (await silo.ask(plans=batch, **fields))["page_states"].tolist()
+
+
+async def test_dated_first_page_reports_only_searchable_undated_records(silo):
+    silo.collection.retract_documents(["0", "1", "2", "3"])
+    silo.collection.add_documents([Document("dated", "A wire left.", created_at=APRIL)])
+    hidden = Document("a", "We filed a SAR."), Document("b", "A wire left.", is_restricted=True)
+    silo.collection.add_documents(hidden)
+    assert await list_dated_states(silo) == [0] * 4
+    silo.collection.add_documents([Document("undated", "A wire left.")])
+    assert await list_dated_states(silo) == [FirstPageState.UNDATED] * 2 + [0] * 2
+    silo.collection.retract_documents(["undated"])
+    assert await list_dated_states(silo) == [0] * 4
+
+
+async def test_undated_records_are_not_reported_in_the_format_of_release_0_5_0(silo, monkeypatch):
+    silo.collection.add_documents([Document("undated", "A wire left.")])
+    monkeypatch.setattr(requests, "FORMAT_7_LINK_VERSION", 99)
+    assert await list_dated_states(silo) == [0] * 4

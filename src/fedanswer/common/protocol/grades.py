@@ -53,6 +53,13 @@ class PageState(IntEnum):
     WORK_LIMIT = 3  # The search for the pattern's best sentence ended early.
 
 
+class FirstPageState(IntEnum):
+    """From record format 7, what `PageState` 1 and 2 mean on the first page of a dated query."""
+
+    UNDATED = 1  # The silo has undated records, of any subject, which the filter omits.
+    UNDATED_AND_WORK_LIMIT = 2
+
+
 class SiloFlag(IntFlag):
     """Which of a silo's records no search could find."""
 

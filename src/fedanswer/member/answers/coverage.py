@@ -9,7 +9,11 @@ import msgspec
 
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NotSearched
-from fedanswer.member.answers.notices import PARTIAL_PATTERN_RECORDS, TRUNCATED_RECORDS
+from fedanswer.member.answers.notices import (
+    PARTIAL_PATTERN_RECORDS,
+    TRUNCATED_RECORDS,
+    UNDATED_RECORDS,
+)
 
 # The reasons of a gap, besides the sentences of `Answer.not_searched`.
 MISSED = "missed"
@@ -37,7 +41,8 @@ class Coverage(msgspec.Struct, frozen=True):
 def list_omissions(answer: Answer) -> list[NotSearched]:
     """Return the items of `answer.not_searched` that the members were sent and did not search."""
     unsent_items = answer.query.not_searched if answer.query else ()
-    items = [item for item in answer.not_searched or () if item.text != TRUNCATED_RECORDS]
+    ignored_texts = TRUNCATED_RECORDS, UNDATED_RECORDS
+    items = [item for item in answer.not_searched or () if item.text not in ignored_texts]
     return [item for item in items if item not in unsent_items]
 
 

@@ -3,6 +3,7 @@
 import re
 
 from fedanswer.common.protocol.grades import (
+    FirstPageState,
     Grade,
     Omission,
     PageState,
@@ -17,6 +18,8 @@ from fedanswer.member.answers.disclosure_notices import (
     list_disclosure_notices,
 )
 from fedanswer.member.answers.grade_columns import find_silos, select_bits, unpack_column
+
+_PageGaps = dict[tuple[int, ...], tuple[str, str]]  # A text and a reason, by their page states.
 
 _ALL_SILO_FLAGS = SiloFlag.OUTDATED | SiloFlag.STALE
 _UNPAGED_RECORDS = NotSearched(
@@ -38,25 +41,32 @@ _TRUNCATED_REASON = (
     "No other page has them. Ask for this page again with excerpts from a few of these members "
     "(excerpt_silos)."
 )
-_FORMAT_6_PAGE_GAPS = {
-    PageState.SHIFTED: (
+UNDATED_RECORDS = "records without a date"  # A date filter omits them by definition.
+_UNDATED_REASON = "No date filter matches them. Ask again without dates to search them."
+_WORK_LIMIT_GAP = PARTIAL_PATTERN_RECORDS, PATTERN_WORK_LIMIT_REASON
+_FORMAT_6_PAGE_GAPS: _PageGaps = {
+    (PageState.SHIFTED,): (
         SHIFTED_RECORDS,
         "Records changed after the previous page, so one may be skipped or repeated. "
         "Start again at page 1. If that recurs, name the previous page's answer ID.",
     ),
-    PageState.UNCHECKED: (
+    (PageState.UNCHECKED,): (
         SHIFTED_RECORDS,
         "The previous page was not asked recently, so a record may be skipped or repeated. "
         "Start again at page 1.",
     ),
-    PageState.WORK_LIMIT: (PARTIAL_PATTERN_RECORDS, PATTERN_WORK_LIMIT_REASON),
+    (PageState.WORK_LIMIT,): _WORK_LIMIT_GAP,
 }
 _PAGE_GAPS = _FORMAT_6_PAGE_GAPS | {
-    PageState.UNCHECKED: (
+    (PageState.UNCHECKED,): (
         SHIFTED_RECORDS,
         "The member may have forgotten the previous page, so a record may be skipped or repeated. "
         "Start again at page 1, and name each previous page's answer ID.",
     )
+}
+_DATED_FIRST_PAGE_GAPS: _PageGaps = {
+    tuple(FirstPageState): (UNDATED_RECORDS, _UNDATED_REASON),
+    (PageState.WORK_LIMIT, FirstPageState.UNDATED_AND_WORK_LIMIT): _WORK_LIMIT_GAP,
 }
 # A PIN's shape, as of format 3. It must not follow later changes of the scanner.
 _SECRET_SHAPE = re.compile(r"0*(?:\d[ -]?){3,8}")
@@ -117,14 +127,21 @@ def _list_member_gaps(record: AnswerRecord, policy: Policy) -> list[NotSearched]
         (RECENT_RECORDS, _STALE_REASON, list_flagged_silos(record, policy, SiloFlag.STALE)),
     ]
     if states := unpack_column(record, 2 + 2 * len(record.query.subjects)):
-        page_gaps = _PAGE_GAPS if record.format_version >= 7 else _FORMAT_6_PAGE_GAPS
-        for state, (text, reason) in page_gaps.items():
-            gaps.append((text, reason, [policy.member_names[s] for s in find_silos(states, state)]))
+        for values, (text, reason) in _get_page_gaps(record).items():
+            silos = [policy.member_names[silo] for silo in find_silos(states, *values)]
+            gaps.append((text, reason, silos))
     if (packed := record.findings.citations) and packed.truncated_silos:
         bitmap = int.from_bytes(packed.truncated_silos, "little")
         silos = select_bits(policy.member_names, bitmap)
         gaps.append((TRUNCATED_RECORDS, _TRUNCATED_REASON, silos))
     return [NotSearched(text, reason, silos=silos) for text, reason, silos in gaps if silos]
+
+
+def _get_page_gaps(record: AnswerRecord) -> _PageGaps:
+    if record.format_version < 7:
+        return _FORMAT_6_PAGE_GAPS
+    is_dated = record.query.since or record.query.until
+    return _DATED_FIRST_PAGE_GAPS if is_dated and record.page == 1 else _PAGE_GAPS
 
 
 def _list_possible_secrets(record: AnswerRecord, policy: Policy) -> list[NotSearched]:

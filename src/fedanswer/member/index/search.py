@@ -11,6 +11,7 @@ import numpy as np
 from fedanswer.common.errors import ProtocolError
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import REPLY_HEADER
+from fedanswer.common.protocol.grades import FirstPageState
 from fedanswer.common.protocol.plans import PART_KINDS, Plan, decode_plans
 from fedanswer.common.protocol.query import Part
 from fedanswer.common.protocol.replies import Records
@@ -22,7 +23,7 @@ from fedanswer.member.index.kernels.batch import (
     HEADER_INDEXES,
 )
 from fedanswer.member.index.kernels.cells import pack_cells
-from fedanswer.member.index.kernels.layout import ABSENT, MAX_TOP_K, Array
+from fedanswer.member.index.kernels.layout import ABSENT, MAX_TOP_K, MIN_DAY, Array
 from fedanswer.member.index.kernels.plans import (
     HAS_OTHER_WORDS,
     HAS_UNCLASSIFIED_PARTS,
@@ -187,6 +188,22 @@ class Search:
         rows = self.get_field("findings")[: self.get_field("findings_size") // FINDING_BYTES]
         kept = rows[self.get_field("is_active").view(np.bool_)[rows[:, 0]]]
         rows[: len(kept)], self.get_field("findings_size")[()] = kept, kept.size
+
+    def omits_undated_records(self) -> bool:
+        """Return whether a query has a date filter, and the searched snapshot an undated record."""
+        if not self.snapshot.has_undated_records:
+            return False
+        start = self._header[HEADER_INDEXES["day_ranges"]] // 8
+        return max(self._header[start : start + 2 * self.query_count : 2], default=0) > MIN_DAY
+
+    def mark_undated_omissions(self) -> None:
+        """Give the first page of each active query with a date filter its `FirstPageState`."""
+        is_marked = (self.get_field("day_ranges")[:, 0] > MIN_DAY) & self.get_field("is_active")
+        indexes = np.flatnonzero(is_marked & (self.get_field("page_numbers") == 1))
+        states = self.get_field("page_states")
+        states[indexes] = np.where(
+            states[indexes], FirstPageState.UNDATED_AND_WORK_LIMIT, FirstPageState.UNDATED
+        )
 
     def get_reply(self) -> Records:
         """Return a view of the reply's columns, after zeroing the unused bytes of `texts`."""

@@ -62,6 +62,12 @@ class SegmentView:
         self.passage_count = mark_live_passages(self.is_live, documents, self._live_passages)
         self._term_words: Array = previous._term_words if previous else _list_term_words(segment)
         self._classes: Array = previous._classes if previous else _list_length_classes(segment)
+        self._undated_passages: Array = (
+            previous._undated_passages
+            if previous
+            else np.packbits(columns.passage_days == MIN_DAY, bitorder="little").view(np.int64)
+        )
+        self.has_undated_records = bool((self._undated_passages & self._live_passages).any())
         self._frequencies: Array = columns.passage_frequencies
         if previous and is_searchable:
             self._frequencies = previous._frequencies.copy()
@@ -141,6 +147,7 @@ class Snapshot:
         self.record_bytes = sum(view.segment.record_bytes for view in views)
         self.paged_segments = [view.segment for view in views if view.segment.paged_memory]
         self.outdated_count = sum(len(view.outdated_documents) for view in views)
+        self.has_undated_records = any(view.has_undated_records for view in views)
         live_length = sum(int(view.totals[0]) for view in views)
         live_count = sum(view.passage_count for view in views)
         self.saturations = _compute_saturations(live_length / max(live_count, 1))

@@ -4,8 +4,9 @@ import math
 
 from fedanswer.common.protocol.answer import Outcome
 from fedanswer.common.protocol.fanout import MAX_CLOCK_DIFFERENCE_S
-from fedanswer.common.protocol.policy import PolicyChain
+from fedanswer.common.protocol.policy import Policy, PolicyChain
 from fedanswer.common.protocol.replies import get_full_excerpt_mask
+from fedanswer.common.protocol.requests import select_record_format
 from fedanswer.member.silo.release.batches import ReceivedBatch
 
 POLICY_PROPAGATION_S = 3.0
@@ -69,11 +70,18 @@ class Gate:
     def has_full_excerpts(self, batch: ReceivedBatch) -> bool:
         """Return whether the policy of `batch`, or else the newest, gives this member them."""
         if (result := self._full_excerpts.get(batch.policy_version)) is None:
-            policy = self._chain.get_policy(min(max(batch.policy_version, 1), self._chain.version))
+            policy = self._get_policy(batch)
             index = policy.member_indexes.get(self._member)
             result = index is None or bool(get_full_excerpt_mask(policy)[index])
             self._full_excerpts[policy.version] = result
         return result
+
+    def can_report_undated_records(self, batch: ReceivedBatch) -> bool:
+        """Return whether the answers to `batch` have a format with `FirstPageState`."""
+        return select_record_format(self._get_policy(batch)) >= 7
+
+    def _get_policy(self, batch: ReceivedBatch) -> Policy:
+        return self._chain.get_policy(min(max(batch.policy_version, 1), self._chain.version))
 
     def find_rejection(
         self, batch: ReceivedBatch, now_s: float, monotonic_s: float

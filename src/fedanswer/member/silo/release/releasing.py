@@ -404,6 +404,8 @@ class Releaser:
             collection.remove_retracted(job.search)
         if self._gate.has_stale_source:
             job.search.get_field("silo_flags")[...] |= SiloFlag.STALE.value
+        if job.search.omits_undated_records() and self._gate.can_report_undated_records(job.batch):
+            job.search.mark_undated_omissions()
 
     def _refuse_blocked_queries(self, job: _Job) -> list[int]:
         """Refuse the queries of unverified roots and blocked members, and return their indexes."""
