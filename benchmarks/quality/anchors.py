@@ -1,7 +1,7 @@
-"""Borderline cases whose grades `tests/answering` requires. Distillation fits them too.
+"""Model-labelled borderline cases that distillation fits.
 
-Small consortia of single sentences are too rare in the tuning sets to decide them. So those tests
-guard behaviour, and are no evidence of accuracy.
+Small consortia of single sentences are too rare in the tuning sets to decide them. A test with one
+of these texts is no evidence of accuracy, unlike `tests/answering/test_held_out_patterns.py`.
 """
 
 from typing import NamedTuple

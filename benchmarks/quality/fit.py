@@ -30,7 +30,7 @@ from benchmarks.quality.training import (
     join_examples,
     train_model,
 )
-from benchmarks.quality.tuning_sets import CUE_MATCH_MARGIN, TUNING_SETS
+from benchmarks.quality.tuning_sets import TUNING_SETS
 from fedanswer.enclave.answering import parameters
 from fedanswer.member.vectors import tags
 
@@ -81,11 +81,7 @@ def fit_models(pool: Executor, examples: Mapping[ModelKey, Examples]) -> dict[Mo
     anchors = dict(zip(VECTOR_MODES, pool.map(_collect_anchors, VECTOR_MODES), strict=True))
     models = {
         key: pool.submit(
-            distil_models,
-            subset,
-            list(teachers[key]),
-            anchors[key[0]].select_model(key[1]),
-            CUE_MATCH_MARGIN * key[1],
+            distil_models, subset, list(teachers[key]), anchors[key[0]].select_model(key[1])
         )
         for key, subset in examples.items()
     }

@@ -8,13 +8,13 @@ import numpy as np
 from fedanswer.enclave.answering.features import Features
 from fedanswer.enclave.answering.model import OUTPUT_COUNT, Model
 
-HIDDEN_UNIT_COUNT = 24
-STEP_COUNT, DISTILLATION_STEP_COUNT = 8000, 24_000
+HIDDEN_UNIT_COUNT = 14
+STEP_COUNT = 8000
 BATCH_SIZE = 1024
 RESAMPLING_STEP_COUNT = 1000
 MIN_SAMPLED_ERROR = 0.005
 LEARNING_RATE = 0.03
-WEIGHT_DECAY, DISTILLATION_DECAY = 2e-5, 1e-6
+WEIGHT_DECAY, DISTILLATION_DECAY = 5e-5, 1e-6
 OUTPUT_WEIGHTS = (4, 1)  # The outputs share the hidden units, and a match matters more.
 
 _DECREASING = """missing_term missing_share missing_run missing_part length is_cleared
@@ -63,10 +63,10 @@ def _compute_errors(model: Model, examples: Examples) -> np.ndarray:
 
 
 def _sample_batches(
-    model: Model, examples: Examples, generator: np.random.Generator, step_count: int
+    model: Model, examples: Examples, generator: np.random.Generator
 ) -> Iterator[Examples]:
-    """Yield `step_count` unbiased batches that favor the examples that `model` now gets wrong."""
-    for _ in range(step_count // RESAMPLING_STEP_COUNT):
+    """Yield STEP_COUNT unbiased batches that favor the examples that `model` now gets wrong."""
+    for _ in range(STEP_COUNT // RESAMPLING_STEP_COUNT):
         priorities = np.abs(_compute_errors(model, examples)).sum(axis=(0, 2), dtype=float)
         priorities += MIN_SAMPLED_ERROR * examples.weights.sum(axis=1)
         shares = priorities / priorities.sum()
@@ -86,9 +86,7 @@ def _compute_gradients(model: Model, examples: Examples) -> Model:
     return Model(hidden_errors.T @ inputs, np.hstack([errors @ inputs, errors @ activations]))
 
 
-def train_model(
-    examples: Examples, seed: int = 0, decay: float = WEIGHT_DECAY, step_count: int = STEP_COUNT
-) -> Model:
+def train_model(examples: Examples, seed: int = 0, decay: float = WEIGHT_DECAY) -> Model:
     """Return a model whose parameters have FEATURE_SIGNS."""
     generator, weights = np.random.default_rng(seed), examples.weights * OUTPUT_WEIGHTS
     totals = weights.sum(axis=1)
@@ -105,14 +103,14 @@ def train_model(
     hidden = generator.normal(0.1 * signs.hidden, 0.2, (HIDDEN_UNIT_COUNT, len(signs.hidden)))
     model = Model(hidden.astype(np.float32), np.tile(0.1 * signs.outputs, (OUTPUT_COUNT, 1)))
     moments = [np.zeros((2, *matrix.shape)) for matrix in model]
-    for step, batch in enumerate(_sample_batches(model, examples, generator, step_count)):
+    for step, batch in enumerate(_sample_batches(model, examples, generator)):
         gradients = _compute_gradients(model, batch)
         for matrix, gradient, sign, moment in zip(model, gradients, signs, moments, strict=True):
             gradient[:, 1:] += decay * matrix[:, 1:]
             moment[0] += 0.1 * (gradient - moment[0])
             moment[1] += 0.01 * (gradient**2 - moment[1])
             matrix -= (
-                LEARNING_RATE * (1 - step / step_count) * moment[0] / (moment[1] ** 0.5 + 1e-8)
+                LEARNING_RATE * (1 - step / STEP_COUNT) * moment[0] / (moment[1] ** 0.5 + 1e-8)
             )
             matrix[matrix * sign < 0] = 0
     for matrix in model:
@@ -120,20 +118,15 @@ def train_model(
     return model
 
 
-def distil_models(
-    examples: Examples, models: Sequence[Model], anchors: Examples, margin: float
-) -> Model:
-    """Return one model that predicts the mean log odds of `models`, and the labels of `anchors`.
-
-    Its log odds of a match are lower by `margin`.
-    """
+def distil_models(examples: Examples, models: Sequence[Model], anchors: Examples) -> Model:
+    """Return one model that predicts the mean log odds of `models`, and the labels of `anchors`."""
     inputs = examples.inputs.reshape(-1, examples.inputs.shape[2]).T
     log_odds = sum(model.compute_log_odds(inputs) for model in models) / len(models)
     log_odds = np.reshape(log_odds, (OUTPUT_COUNT, *examples.is_covered.shape))
-    log_odds[0] -= margin
     labels = (1 + np.tanh(np.where(examples.is_covered, log_odds, -np.inf).max(axis=2).T / 2)) / 2
-    examples = join_examples([examples._replace(labels=labels), anchors])
-    return train_model(examples, decay=DISTILLATION_DECAY, step_count=DISTILLATION_STEP_COUNT)
+    return train_model(
+        join_examples([examples._replace(labels=labels), anchors]), decay=DISTILLATION_DECAY
+    )
 
 
 def format_model(model: Model) -> str:

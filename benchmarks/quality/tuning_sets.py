@@ -76,26 +76,24 @@ COSTS = {
 # A record that shares a part of the scheme is a useful lead.
 _SHARED_PART_COSTS = {"pattern": ((4, 1), (3.2, 0.005)), "narrative": ((0.3, 0.3), (0.15, 0.001))}
 SET_COSTS = {
-    "variants": _SHARED_PART_COSTS | {"pattern": ((7, 1), (3.2, 0.005))},
-    "composites": _SHARED_PART_COSTS | {"pattern": ((80, 1), (32, 0.005))},
-    "reworded": _SHARED_PART_COSTS | {"pattern": ((12, 2), (4, 0.005))},
+    "variants": _SHARED_PART_COSTS,
+    "composites": _SHARED_PART_COSTS | {"pattern": ((20, 1), (7, 0.005))},
+    "reworded": _SHARED_PART_COSTS | {"pattern": ((8, 2), (2.8, 0.005))},
     "retellings": {"narrative": ((5, 1.5), (0.3, 0.07))},
     "paraphrased": {"pattern": ((2, 1), (0.4, 0.005)), "near_miss": ((0, 0), (0.05, 0))},
     "large-workload": {"pattern": ((5, 10), (10, 0.02)), "unanswerable": ((0, 0), (10, 0.03))},
     "few-typologies": {"typology": ((5, 6), (4, 0.3))},
     **{name: {"unanswerable": ((0, 0), (3, 0.4))} for name in ("schemes", "few-schemes")},
-    "patterns": {"typology": ((3.5, 8), (18, 0.5))},
+    "patterns": {"typology": ((2.4, 8), (4.4, 0.5))},
     "workload": dict.fromkeys(("pattern", "narrative"), ((1, 10), (1, 0.5))),
 }
 # In the model with cues, tags would otherwise blur the schemes of one typology.
-CUE_WEIGHTS = {"complaints": 1.7, "robocalls": 4}
+CUE_WEIGHTS = {"composites": 3, "variants": 3, "reworded": 3, "complaints": 1.7, "robocalls": 4}
 CUE_COSTS = {
-    "pattern": ((100, 9), (2, 0.15)),
+    "pattern": ((18, 9), (1.5, 0.15)),
     "short_pattern": ((3, 7), (0.3, 0.05)),
     "unplanted_scheme": ((0, 0), (0.6, 0.04)),
 }
-# Its operating point, in log odds (journal/pattern-precision.md).
-CUE_MATCH_MARGIN = 0.9
 # That model also learns from these kinds without cues, which show when the words alone suffice.
 DESCRIPTION_KINDS, DESCRIPTION_SHARE = (
     ("pattern", "near_miss", "short_pattern", "loose_pattern"),

@@ -1,7 +1,6 @@
 import dataclasses
 from functools import partial
 from importlib.resources import files
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -13,7 +12,6 @@ from benchmarks.quality.planted import CorpusBuilder, build_scheme_dataset
 from benchmarks.quality.scale import add_statistics
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.query import Query, validate_query
-from fedanswer.enclave.answering.model import Model
 from fedanswer.member.glossary.cues import add_cues
 from fedanswer.member.glossary.typologies import find_typologies, load_typologies
 from fedanswer.member.query import prepare_query
@@ -197,20 +195,6 @@ def test_one_sentence_of_a_narrative_finds_one_sentence_of_a_long_transcript(ask
     assert CLOSE_RECORD in answer.citations[0].excerpt
 
 
-def test_record_that_rewords_a_sentence_of_a_narrative_is_listed(has_word_vectors):
-    query = Query(
-        pattern="card bebex bobev unknown debez modov overdraft kebev sanction hotel neboz malware "
-        "babek rabov customer check followed pelebov messages fake pilot kazaz promised bakers "
-        "generator kafaz shipment vigek unauthorized migobez"
-    )
-    record = "Bakers paid for a generator on kazaz, and the pilot demanded a check over pelebov."
-    scattered = "A card, a hotel, malware, pelebov, a generator and an unauthorized overdraft."
-    silos = [[ROUTINE_NOTE, record], [ROUTINE_NOTE, scattered]]
-    batch = search_texts(silos, query, has_word_vectors=has_word_vectors)
-    with mock.patch.object(Model, "compute_log_odds", lambda _, inputs: inputs[:, :2] * 0 - 9):
-        assert get_grades(compose_answers(batch)[0]) == {0: "possible"}
-
-
 def test_answer_does_not_depend_on_its_batch(ask, has_word_vectors):
     silos = [[CLOSE_RECORD, ROUTINE_NOTE], [LOOSE_RECORD], ["Account 4417238890 is a mule."]]
     questions = [
@@ -348,6 +332,15 @@ def test_every_name_of_a_typology_gives_a_valid_query_with_cues():
 )
 def test_pattern_that_is_mostly_about_something_else_has_no_typology(pattern):
     assert find_typologies(pattern.split()) == []
+
+
+def test_several_typologies_that_are_parts_of_a_longer_scheme_give_no_cues():
+    details = "chess club sponsor used farm tractors".split()  # noqa: SIM905
+    one, two = ["check", "washing"], ["sim", "swap", "check", "washing"]
+    one += ["stolen", "mailbox", "altered", "payee", "chemicals", "ink"]
+    assert len(find_typologies(one + details)) == 1
+    assert len(find_typologies([*one[2:], *two])) == 2
+    assert find_typologies([*one[2:], *two, *details]) == []
 
 
 def test_typology_omits_records_with_one_cue_or_only_generic_words(ask):

@@ -125,7 +125,6 @@ class PassageGroup:
         self._closeness *= 1 / (1 - UNRELATED_SIMILARITY)
         self._covered_weights = sum_terms(self.weights, self._closeness)
         self._lengths = self.read_slots("lengths").astype(np.float32)
-        self.is_short = self._lengths < MIN_TAGGED_LENGTH
         # The three features that also order the records of subjects.
         self.bm25 = self._compute_bm25(self._lengths)
         self.similarity = self.read_slots("similarities") / np.float32(255)
@@ -150,16 +149,14 @@ class PassageGroup:
         if not self.has_cues:
             return np.zeros((1, 1), np.float32)
         scores: Floats = self.read_slots("tag_scores") / np.float32(TAG_SCORE_SCALE)
-        return scores * (self.is_released & ~self.is_short)
+        return scores * (self.is_released & (self._lengths >= MIN_TAGGED_LENGTH))
 
-    @cached_property
-    def has_probable_tag(self) -> NDArray[np.bool_]:
-        """Unlike `tag_scores`, this includes each passage that `is_short`."""
-        if not self.has_cues:
-            return np.zeros((1, 1), bool)
-        scores = self.read_slots("tag_scores")
-        is_probable: NDArray[np.bool_] = scores >= -MIN_TAG_LOG_ODDS * TAG_SCORE_SCALE
-        return is_probable
+    @property
+    def is_short_report(self) -> NDArray[np.bool_]:
+        """Whether each passage has a probable tag, but is too short for `tag_scores`."""
+        is_probable = self.read_slots("tag_scores") >= -MIN_TAG_LOG_ODDS * TAG_SCORE_SCALE
+        is_short_report: NDArray[np.bool_] = is_probable & (self._lengths < MIN_TAGGED_LENGTH)
+        return is_short_report
 
     @cached_property
     def is_cleared(self) -> NDArray[np.bool_]:

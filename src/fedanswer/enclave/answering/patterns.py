@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -40,13 +39,11 @@ GROUP_WIDTH_STEP = 8
 # Words that English lacks, such as the names of sites, describe nothing. Each of them is a lead.
 MIN_NAME_RARITY = 11
 MAX_DESCRIPTION_TERMS = 2 * GROUP_WIDTH_STEP  # A longer pattern is a narrative's.
-# A passage that quotes or rewords a part of it has so many hits among so many consecutive terms.
-NARRATIVE_RUNS = ((4, 4), (6, 10))
+RUN_TERMS = 4
 MIN_DISTINCTIVE_LOG_WEIGHT = 0  # That of a typical word, which one passage in 400 holds.
 MIN_PHRASE_RARITY = 8  # A word as frequent in English as "structure" has other senses.
 # A typology's name that is a smaller share of its sentence may be incidental, so the model decides.
-# A probable tag, or a passage too short for one, halves this share (journal/pattern-precision.md).
-MIN_TYPOLOGY_SENTENCE_COVERAGE = 0.4
+MIN_TYPOLOGY_SENTENCE_COVERAGE = 0.2
 TAG_CUE_COUNT = 2  # For the rules, a probable tag counts as this many cues.
 # In a label such as "direct debit fraud", the other words alone may describe routine business.
 LABEL_HEADS = frozenset(["fraud", "frauds", "scam", "scams", "abuse", "theft", "thefts"])
@@ -195,21 +192,19 @@ def _grade_group(
     is_match &= has_cue | (missing_terms & head_terms[:, None] == 0)
     is_listed &= word_counts + cue_counts > group.has_cues
     is_rare = is_distinctive & (rarities.sum(axis=1, keepdims=True) >= MIN_PHRASE_RARITY)
-    is_plausible = group.has_probable_tag | group.is_short
-    topic_shares = features.sentence_coverage * (np.uint8(1) + is_plausible)
-    is_topic = topic_shares >= MIN_TYPOLOGY_SENTENCE_COVERAGE * group.has_cues
+    is_topic = features.sentence_coverage >= MIN_TYPOLOGY_SENTENCE_COVERAGE * group.has_cues
     is_match |= is_phrase & is_rare & is_topic
     is_match &= ~(is_phrase & group.is_cleared)  # A review names the scheme that it rules out.
     is_listed |= is_match | is_complete
     if group.has_cues:  # The model ignores a short passage's tag, which must not hide its holder.
-        is_short_report = group.has_probable_tag & group.is_short
-        is_listed |= is_short_report & (features.cue_count + np.bitwise_count(equal_terms) > 1)
+        is_listed |= group.is_short_report & (
+            features.cue_count + np.bitwise_count(equal_terms) > 1
+        )
     is_name = rarities >= MIN_NAME_RARITY
     name_terms = np.bitwise_or.reduce(term_bits * is_name, axis=1, keepdims=True)
     is_listed |= equal_terms * (name_terms == all_terms) > 0
     if is_equal.shape[1] > MAX_DESCRIPTION_TERMS:
-        for hit_count, term_count in NARRATIVE_RUNS:
-            is_listed |= _has_distinctive_run(is_equal, is_name, hit_count, term_count)
+        is_listed |= _has_distinctive_run(is_equal, is_name)
     else:  # Two names have so much weight that the model ignores a missing English word.
         has_all_words = missing_terms & ~name_terms == 0
         is_match &= has_all_words | has_cue | (np.bitwise_count(equal_terms & name_terms) < 2)
@@ -257,19 +252,18 @@ def _omits_condition(
 
 
 def _has_distinctive_run(
-    is_equal: NDArray[np.bool_], is_name: NDArray[np.bool_], hit_count: int, term_count: int
+    is_equal: NDArray[np.bool_], is_name: NDArray[np.bool_]
 ) -> NDArray[np.bool_]:
-    """Return whether each [query, passage] holds `hit_count` of `term_count` consecutive terms.
+    """Return whether each [query, passage] holds RUN_TERMS consecutive terms, with a name.
 
-    One of the hits must be a name. The model weighs what a passage lacks, which in a narrative can
-    be a form letter's phrases.
+    The model weighs what a passage lacks, which in a narrative can be a form letter's phrases.
     """
-    stop = is_equal.shape[1] - term_count + 1
-    windows = [slice(offset, stop + offset) for offset in range(term_count)]
-    hits, name_hits = is_equal.view(np.uint8), is_equal & is_name[..., None]
-    hit_counts = reduce(np.add, [hits[:, window] for window in windows])
-    has_name = reduce(np.logical_or, [name_hits[:, window] for window in windows])
-    return np.asarray((has_name & (hit_counts >= hit_count)).any(axis=1))
+    stop = is_equal.shape[1] - RUN_TERMS + 1
+    windows = [slice(offset, stop + offset) for offset in range(RUN_TERMS)]
+    is_run = np.logical_and.reduce([is_equal[:, window] for window in windows])
+    has_name = np.logical_or.reduce([is_name[:, window] for window in windows])
+    has_run: NDArray[np.bool_] = (is_run & has_name[..., None]).any(axis=1)
+    return has_run
 
 
 def _find_contradictions(
