@@ -10,6 +10,6 @@
 
 **Failed attempt:** All 1,315 plurals exceed the table's 4,096 lists.
 
-**Cost:** No benchmark of names lost recall or precision. `Jacquelyn` still misses `Jackie`.
+**Cost:** No benchmark of names lost recall or precision.
 
 **Test:** `tests/answering/test_grades.py`

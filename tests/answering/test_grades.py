@@ -25,6 +25,8 @@ VARIANTS = [
     ("Harlow Ridge Supply LLC", "Harlow Ridge Supplies LLC"),
     ("Coastal Properties Group LLC", "Coastal Property Group LLC"),
     *(("Terrence Okonjo", "Terry Okonjo"), ("Fred Okonjo", "Fredrick Okonjo")),
+    *(("Jacquelyn Okonjo", "Jackie Okonjo"), ("Jackie Okonjo", "Jacquelyn Okonjo")),
+    *(("Gustavo Okonjo", "Gus Okonjo"), ("Bernie Okonjo", "Bernadette Okonjo")),
     ("1180 Peachtree Industrial Blvd", "1180 Peachtree Ind. Blvd"),
     ("4100 Martin Luther King Jr Blvd", "4100 Martin Luther King Blvd"),
     *(("52 John F Kennedy Blvd", "52 JFK Blvd"), ("7 Weston Commerce Dr", "7 Weston Cmrc Dr")),
@@ -40,6 +42,17 @@ TEXT_CASES = [
         for record, grades in [("Wire to {}.", ABSENT), ("{} paid account 6610492837.", MATCH)]
     ),
     *((asked, f"Payment sent to {held}.", LISTED) for asked, held in VARIANTS),
+    *(("Marlene Okonjo", "Paid Mary Okonjo.", ABSENT), ("Gustavo Brandt", "Gus Brandt.", POSSIBLE)),
+    *(
+        ("Quillfeather Freight LLC", f"Wire to {words} Quillfeather Freight LLC.", grades)
+        for words, grades in [
+            *(("Pacific", POSSIBLE), ("Blue Summit", POSSIBLE), ("GLOBAL", POSSIBLE)),
+            *(("Payee", MATCH), ("The", MATCH), ("BNF", MATCH), ("Acme Inc", MATCH)),
+        ]
+    ),
+    ("Pacific Quillfeather LLC", "Wire to Pacific Quillfeather LLC.", MATCH),
+    ("Quillfeather LLC", "Wire to Pacific Quillfeather LLC.", POSSIBLE),
+    *((f"{name} moved to Ohio", f"Dana {name} called.", LISTED) for name in ("Fields", "Powers")),
     ("100 Oak Ridge Rd", "Lives at 100 Oak Run Rd.", ABSENT),
     *(
         case
@@ -140,11 +153,10 @@ def test_excerpt_has_no_qualifier_that_was_not_asked_for(tmp_path):
 @pytest.mark.parametrize(
     "case",
     [
-        pytest.param((SINCE, "Mule account 4402918837.", LISTED), id="undated_record"),
-        pytest.param(("Jacquelyn Okonjo", "Paid Jackie Okonjo.", LISTED), id="unlisted_nickname"),
+        pytest.param(("Siddharth Okonjo", "Paid Sid Okonjo.", LISTED), id="unlisted_nickname"),
         pytest.param(
-            ("Quillfeather LLC", "Wire to Pacific Quillfeather LLC.", NO_FULL_MATCH),
-            id="longer_company_name",
+            ("Quillfeather LLC", "Pacific Quillfeather LLC sent a wire.", NO_FULL_MATCH),
+            id="longer_company_name_that_opens_a_sentence",
         ),
         pytest.param(("Price wired to Dubai", "Dana Price called.", LISTED), id="opening_surname"),
         pytest.param(("Mr. Sar", "Statement of Sar is attached.", LISTED), id="restricted_surname"),

@@ -170,6 +170,8 @@ def test_long_pattern_keeps_frequent_words_of_the_conduct():
         ("Cash deposited a check at our branch", ["Cash"]),
         ("Price wired to account 4471902238", ["Price"]),
         ("Young moved to Ohio", ["Young"]),
+        ("Bridges moved to Ohio", ["Bridges"]),
+        ("Grant called from a spoofed number", ["Grant"]),
     ],
 )
 def test_opening_object_of_a_scheme_is_no_surname(question, expected_names):

@@ -15,9 +15,10 @@ MAX_DESCRIPTION_WORDS = 16  # A longer pattern is a narrative, and leaves too li
 MAX_TYPOLOGIES = 3
 MIN_NARRATIVE_WORDS = 6  # Of one typology. A long text has fewer by chance.
 MIN_DESCRIPTION_WEIGHT = 12  # Of the cues among a pattern's words: about three ordinary words.
-# A pattern with more weight outside its typologies describes a scheme of which they are only parts,
-# and a record of one part would have a tag. The weight is divided by the number of typologies.
-MAX_UNEXPLAINED_SHARE, MAX_UNEXPLAINED_WEIGHT = 0.5, 24
+MAX_UNEXPLAINED_SHARE = 0.5  # Of a pattern's weight. Otherwise it is mostly about something else.
+# With more weight outside them, several typologies are only parts of one scheme, and a record of
+# any part would have a tag.
+MAX_UNEXPLAINED_WEIGHT = 24
 MIN_WORD_FREQUENCY = 1e-7
 
 # These do not distinguish one typology from another.
@@ -71,9 +72,10 @@ def load_typology_names() -> frozenset[frozenset[str]]:
     return frozenset(name for typology in load_typologies() for name in typology.names)
 
 
-def is_typology_word(word: str) -> bool:
-    """Return whether an entry of the glossary has a form of `word`."""
-    return stem_word(word) in _index_typologies()[0]
+def shares_typology(word: str, other_words: Iterable[str]) -> bool:
+    """Return whether an entry of the glossary has a form of `word` and one of `other_words`."""
+    bitmaps, stems = _index_typologies()[0], set(map(stem_word, other_words)) - GENERIC_STEMS
+    return any(bitmaps.get(stem_word(word), 0) & bitmaps.get(stem, 0) for stem in stems)
 
 
 def _list_candidates(stems: frozenset[str]) -> list[Typology]:
@@ -143,6 +145,7 @@ def find_typologies(words: Sequence[str]) -> list[Typology]:
             break
         selected.append(best)
         unexplained -= best.stems
-    max_weight = MAX_UNEXPLAINED_WEIGHT / max(len(selected), 1)
-    max_weight = min(max_weight, MAX_UNEXPLAINED_SHARE * sum_weights(specific_stems))
+    max_weight = MAX_UNEXPLAINED_SHARE * sum_weights(specific_stems)
+    if len(selected) > 1:
+        max_weight = min(max_weight, MAX_UNEXPLAINED_WEIGHT)
     return selected if sum_weights(unexplained) <= max_weight else []

@@ -69,7 +69,8 @@ class QualifierOwners:
             gap = self._read_text(end, name_start)
             return is_plain_leading_date(self._read_before(start), gap)
         mention = self._mentions.texts[slice(*self._mentions.text_offsets[owner : owner + 2])]
-        name_end = min(int(name_start + np.count_nonzero(mention != SENTENCE_MARK)), start)
+        name_size = len(mention[mention != SENTENCE_MARK].tobytes().lstrip())
+        name_end = min(int(name_start) + name_size, start)
         return is_plain_birth_date(
             self._read_before(name_start),
             self._read_text(name_start, name_end),

@@ -4,6 +4,7 @@ import hashlib
 import re
 import unicodedata
 from collections import defaultdict
+from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from numpy.typing import NDArray
 from fedanswer.member.cache import map_cached_file
 from fedanswer.member.labels.phrases import read_phrases
 from fedanswer.member.names import flags, transliterations
+from fedanswer.member.names.derived_nicknames import list_derived_nicknames
 from fedanswer.member.names.frequencies import Frequencies, list_frequencies
 from fedanswer.member.names.keys import EXACT_SCRIPT, PARTICLES
 from fedanswer.member.text import lexicon
@@ -24,7 +26,6 @@ from fedanswer.member.text.chunks import list_word_terms
 _MIN_CAPITALIZED_SHARE, _MIN_NAME_SHARE, _MIN_LOWER_CASE_SHARE = 5e-6, 2e-5, 5e-5
 _MIN_FREQUENT_NAME_SHARE = 3e-5
 _MIN_FUNCTION_WORD_FREQUENCY = 1e-3
-_MIN_RESPELLED_LENGTH, _MIN_RESPELLED_SHARE = 6, 2e-5
 _MAX_PLURAL_COUNT = 600  # Each takes two of flags.SYNONYM_LIST_COUNT.
 
 _LISTED_WORDS = {
@@ -91,31 +92,6 @@ def _list_irregular_plurals(frequencies: dict[str, Frequencies]) -> list[tuple[s
     return known[:_MAX_PLURAL_COUNT]
 
 
-def _list_respelled_nicknames(frequencies: dict[str, Frequencies]) -> dict[str, set[str]]:
-    """Link a given name that has no nicknames with those of its other spellings: "terrence"."""
-    from nicknames import NickNamer
-    from rapidfuzz.distance import OSA
-
-    nicknames, links = NickNamer().nickname_lookup, defaultdict(set)
-    formal_names = defaultdict(list)
-    for name in (name for name in nicknames if len(name) >= _MIN_RESPELLED_LENGTH):
-        formal_names[_get_sound(name)].append(name)
-    for key, value in frequencies.items():
-        if len(key) < _MIN_RESPELLED_LENGTH or value.given_name < _MIN_RESPELLED_SHARE:
-            continue
-        for name in () if key in nicknames else formal_names[_get_sound(key)]:
-            for nickname in nicknames[name] if OSA.distance(name, key) <= 2 else ():
-                links[key].add(nickname)
-                links[nickname].add(key)
-    return links
-
-
-def _get_sound(name: str) -> str:
-    """Return `name` without the differences between its usual spellings. Its ending stays."""
-    name = re.sub("ch|ck|c(?![eiy])", "k", name).replace("ph", "f")
-    return re.sub(r"(.)\1+", r"\1", re.sub(r"(?<=.)[aeiouy](?=.)", "", name))
-
-
 def _list_synonyms() -> dict[str, str]:
     """Return "SPELLINGS:NICKNAMES;OTHER NICKNAMES OF ITS FORMAL NAME/ABBREVIATIONS" by word."""
     from nicknames import NickNamer
@@ -124,16 +100,17 @@ def _list_synonyms() -> dict[str, str]:
     from fedanswer.member.names.organizations import ABBREVIATIONS
 
     table, lists, frequencies = NickNamer(), {}, list_frequencies()
-    respelled, abbreviated = _list_respelled_nicknames(frequencies), defaultdict[str, set[str]](set)
+    derived = list_derived_nicknames(table.nickname_lookup, frequencies)
+    abbreviated = defaultdict[str, set[str]](set)
     for pair in (*ABBREVIATIONS, *_list_irregular_plurals(frequencies)):
         for key in pair:
             abbreviated[key].update(pair)
     spellings, equivalents = transliterations.SPELLINGS, transliterations.EQUIVALENTS
-    names = {*table.nickname_lookup, *table.canonical_lookup, *respelled}
+    names = {*table.nickname_lookup, *table.canonical_lookup, *derived}
     for key in sorted({*names, *abbreviated, *spellings, *equivalents}):
         formal_names = table.canonicals_of(key)
         nicknames = formal_names | table.nicknames_of(key)
-        siblings = {*equivalents.get(key, ()), *respelled.get(key, ())} - nicknames | {
+        siblings = {*equivalents.get(key, ()), *derived.get(key, ())} - nicknames | {
             name
             for formal_name in formal_names
             for name in table.nicknames_of(formal_name) - nicknames
@@ -154,7 +131,7 @@ def _list_banking_words() -> list[str]:
     return sorted(filter(str.isalpha, words))
 
 
-def _build_rows(synonym_keys: list[str]) -> bytes:
+def _build_rows(synonym_keys: Iterable[list[str]]) -> bytes:
     from fedanswer.member.names.organizations import ABBREVIATIONS, LEGAL_FORMS
 
     frequencies = list_frequencies()
@@ -164,7 +141,7 @@ def _build_rows(synonym_keys: list[str]) -> bytes:
     lists[flags.ORDINARY] = [word for word in _list_banking_words() if word not in frequencies]
     lists[flags.LEGAL_FORM] = sorted(LEGAL_FORMS)
     lists[flags.ABBREVIATION] = [short for short, _ in ABBREVIATIONS]
-    lists |= {index << flags.SYNONYM_SHIFT: [key] for index, key in enumerate(synonym_keys, 1)}
+    lists |= {index << flags.SYNONYM_SHIFT: keys for index, keys in enumerate(synonym_keys, 1)}
     for flag, keys in lists.items():
         for key in keys:
             word_flags[key] = word_flags.get(key, 0) | flag
@@ -203,14 +180,16 @@ def _describe_character(character: str, strings: bytearray) -> int:
 
 
 def _build_table() -> bytes:
-    strings, synonyms = bytearray(), _list_synonyms()
+    strings, keys_by_text = bytearray(), defaultdict(list)
+    for key, text in _list_synonyms().items():  # Words with equal lists share one.
+        keys_by_text[text].append(key)
     bounds = np.zeros(flags.SYNONYM_LIST_COUNT, np.int64)
-    for index, text in enumerate(synonyms.values(), 1):
+    for index, text in enumerate(keys_by_text, 1):
         strings += text.encode()
         bounds[index + 1] = len(strings)
     codes = range(flags.LAST_CHARACTER + 1)
     characters = np.array([_describe_character(chr(code), strings) for code in codes], np.int64)
-    return _build_rows(list(synonyms)) + characters.tobytes() + bounds.tobytes() + strings
+    return _build_rows(keys_by_text.values()) + characters.tobytes() + bounds.tobytes() + strings
 
 
 @cache

@@ -3,7 +3,7 @@
 import re
 from itertools import dropwhile, islice, takewhile
 
-from fedanswer.member.glossary.typologies import is_typology_word
+from fedanswer.member.glossary.typologies import shares_typology
 from fedanswer.member.query.lexicon import Word, is_misspelling
 from fedanswer.member.query.log_odds import compute_log_odds, get_confidence
 from fedanswer.member.query.names import extend_name
@@ -62,7 +62,8 @@ def _opens_description(question: Question, span: Span, spans: list[Span]) -> boo
     word = span.tokens[0].word
     if span.before or len(span.tokens) > 1 or question.is_narrative or "'" in span.tokens[0].text:
         return False
-    if not (word.word_class == "common" and word.is_verb and is_typology_word(word.key)):
+    context = (token.key for token in span.after if token.word.is_content)
+    if not (word.word_class == "common" and word.is_verb and shares_typology(word.key, context)):
         return False
     values = [each for each in spans if not (each.is_name or each.kind in ("date", "amount"))]
     if any(each.confidence >= Confidence.LIKELY for each in values):

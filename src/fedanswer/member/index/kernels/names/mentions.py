@@ -12,7 +12,12 @@ from fedanswer.member.index.kernels.compiler import kernel, subroutine
 from fedanswer.member.index.kernels.intrinsics import cast_address, get_pointer
 from fedanswer.member.index.kernels.names.alignment import INNER_WORD
 from fedanswer.member.index.kernels.names.people import IGNORED, has_person
-from fedanswer.member.index.kernels.names.words import classify_words, get_flags, get_length
+from fedanswer.member.index.kernels.names.words import (
+    classify_words,
+    combine_flags,
+    get_flags,
+    get_length,
+)
 from fedanswer.member.index.kernels.structs import Array, Struct
 from fedanswer.member.names import flags as flag
 
@@ -35,6 +40,7 @@ _MAX_CODE_LETTERS = 4  # As in "A1 Towing".
 _MAX_CAPITALS_WORDS = 40
 # Unlisted words mark no names in a text with more of them than this, if they are a fifth of it.
 _MAX_UNLISTED_WORDS = 12
+_SPACE = ord(" ")
 _INNER_TITLE = flag.ADJACENT | flag.TITLE_CASE
 
 
@@ -157,6 +163,16 @@ def _widen_mention(text: Struct, first: int, last: int) -> tuple[int, int]:
 
 
 @subroutine
+def _find_span(text: Struct, source: Array, first: int, last: int) -> tuple[int, int]:
+    """Return the bytes to store. A company's name keeps the space after a word in lower case."""
+    start = text.words[first].start
+    has_space = last - first > 1 and get_flags(text, first - 1) & flag.LOWER_CASE != 0
+    has_space = has_space and text.words[first - 1].end == start - 1 and source[start - 1] == _SPACE
+    has_space = has_space and combine_flags(text, first + 2, last + 1) & flag.LEGAL_FORM != 0
+    return start - has_space, int(text.words[last].end)
+
+
+@subroutine
 def _copy_mention(
     source: Array, span: tuple[int, int], sentence_starts: Array, mentions: Mentions, row: int
 ) -> None:
@@ -208,7 +224,7 @@ def find_mentions(
                     wide = _widen_mention(text, first, last)
                     for is_wide in range(wide[1] - wide[0] > last - first, -1, -1):
                         bounds = wide if is_wide else (first, last)
-                        span = text.words[bounds[0]].start, text.words[bounds[1]].end
+                        span = _find_span(text, content, bounds[0], bounds[1])
                         _copy_mention(content, span, starts, mentions, count)
                         has_marker = is_person and not is_wide
                         markers[count, 0] = word.start

@@ -17,6 +17,7 @@ from fedanswer.member.index.kernels.names.words import (
     get_flags,
     get_length,
     have_same_letters,
+    is_agent_noun,
     is_probable_name,
 )
 from fedanswer.member.index.kernels.structs import Struct
@@ -25,6 +26,7 @@ from fedanswer.member.names import flags as flag
 _MIN_ABBREVIATION_LENGTH = 3
 _MAX_CODE_LENGTH = 4  # In capitals, a word as short as "BNF" is a wire's field tag.
 _CONNECTORS = flag.PARTICLE | flag.CONNECTOR
+_NON_LEADING_WORD = flag.CONNECTOR | flag.FREQUENT_LEGAL_FORM | flag.VALUE_LABEL | flag.ALIAS_LABEL
 _DIVIDES_WORDS = flag.SEPARATOR & ~(flag.SPACE | flag.HYPHEN | flag.AMPERSAND)
 _VARIANT, _INCOMPLETE = Reason.VARIANT_SPELLING.value, Reason.INCOMPLETE_NAME.value
 
@@ -88,21 +90,38 @@ def is_distinctive(name: Struct, words: int) -> bool:
 
 
 @subroutine
-def _has_leading_word(text: Struct, name: Struct, start: int, linked: int) -> bool:
-    """Return whether the word before `start` may belong to the name. A capital is no evidence.
+def _follows_prose(text: Struct, index: int) -> bool:
+    """Return whether the capitalized run of word `index` starts after a word in lower case.
 
-    It does if it replaces the name's first word, or is spelled like a name, unlike "Payee".
+    In a stored mention, a leading space stands for that word.
+    """
+    while get_flags(text, index) & flag.ADJACENT:
+        if not index or get_flags(text, index - 1) & flag.LOWER_CASE:
+            return True
+        index -= 1
+    return False
+
+
+@subroutine
+def _has_leading_word(text: Struct, name: Struct, start: int, linked: int) -> bool:
+    """Return whether the word before `start` may belong to the name.
+
+    It does if it replaces the name's first word, or is spelled like a name, unlike "Payee". Its
+    capital is evidence only inside a sentence, and only against a name with a legal form.
     """
     flags = get_flags(text, start - 1)
     if not start or get_flags(text, start) & _DIVIDES_WORDS or flags & flag.HAS_DIGIT:
         return False
     if not linked >> name.first & 1:
         return not flags & flag.LOWER_CASE
-    is_listed = cast_address(text.words[start - 1].row, np.float32)[flag.WORD_SHARE] > 0
-    if flags & flag.LOWER_CASE or (is_listed and not flags & flag.CENSUS_NAME):  # "Orig"
+    word = text.words[start - 1]
+    if flags & flag.LOWER_CASE or (not flags & flag.TITLE_CASE and word.length <= _MAX_CODE_LENGTH):
         return False
-    is_code = not flags & flag.TITLE_CASE and get_length(text, start - 1) <= _MAX_CODE_LENGTH
-    return not is_code and is_probable_name(text, start - 1)
+    is_label = flags & _NON_LEADING_WORD != 0 or is_agent_noun(text, word)
+    if name.has_legal_form and not is_label and _follows_prose(text, start - 1):
+        return True
+    is_listed = cast_address(word.row, np.float32)[flag.WORD_SHARE] > 0  # "Orig"
+    return (not is_listed or flags & flag.CENSUS_NAME != 0) and is_probable_name(text, start - 1)
 
 
 @subroutine

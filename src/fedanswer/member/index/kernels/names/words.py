@@ -271,7 +271,7 @@ def combine_flags(text: Struct, start: int, stop: int) -> int:
 
 
 @subroutine
-def _is_agent_noun(text: Struct, word: Struct) -> bool:
+def is_agent_noun(text: Struct, word: Struct) -> bool:
     """Return whether `word` is an English word with the ending of "Remitter" or "Drawee"."""
     letters, size = cast_address(word.address, np.uint8), word.length - 2
     if size < _MIN_STEM_LENGTH:
@@ -292,7 +292,7 @@ def is_probable_name(text: Struct, index: int) -> bool:
     if word.flags & flag.ORDINARY or shares[flag.GIVEN_NAME_SHARE]:
         return not word.flags & flag.ORDINARY
     if not word.flags & flag.FREQUENT_NAME and (
-        word.flags & flag.ENGLISH or _is_agent_noun(text, word)
+        word.flags & flag.ENGLISH or is_agent_noun(text, word)
     ):
         return False
     return not 0 < shares[flag.SURNAME_SHARE] < _MIN_NAME_RATIO * shares[flag.WORD_SHARE]
