@@ -2,6 +2,8 @@
 
 Notes are model-written and labels model-labelled. `58/64` is recall / precision of members as matches, in percent, with word vectors. Figures are single runs unless stated.
 
+The models of this round, its rule for exact phrases and its rule for narratives were [withdrawn](restored-pattern-models.md).
+
 ## Problem
 
 The second blind set, now `j`, had 75/74 at 120 x 1,000, against a target of 50/78. Close descriptions, `composites` and off-topic questions were worse than in 0.4.0.

@@ -10,7 +10,7 @@
 
 We asked for 82 company names from real complaints without their first word. Of the 59 inside a sentence, 50 were full matches, and none is now. In one of them the word was no part of the name. All 82 whole names still match.
 
-**Failed attempt:** No rule for the start of a sentence or a field was kept. 20 of those 23 are full matches, and in 6 of the 20 the word is no part of the name (`See Transunion LLC`, model-labelled).
+**What remains:** At the start of a sentence or a field, a capital is no evidence. 20 of those 23 names are full matches, and in 6 of the 20 the word is no part of the name (`See Transunion LLC`, model-labelled).
 `Account Grain Technology Inc` and `Asset Acceptance LLC` have the same parts of speech. Lowering them all would demote each `Merchant X LLC`.
 
 **Cost:** A name with a legal form can have two entries in a segment's dictionary. The public spellings of companies did not change.
