@@ -67,7 +67,7 @@ The last change was rejected. `It was Omar Diaz who made the deposits` is ordina
 
 ## What stays open
 
-Each has a test in `tests/disclosure/test_known_issues.py`.
+Each has a test in `tests/disclosure/test_known_issues.py`. [Later attempts](remaining-leaks.md) narrowed the first and the third.
 
 | Issue | Why |
 |---|---|

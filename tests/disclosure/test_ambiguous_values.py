@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from benchmarks import comparison
-from fedanswer import Query, Subject
+from fedanswer import Part, Query, Subject
 from fedanswer.member.disclosure import DisclosureRules, disclose_text
 from tests.answering.support import ask_question, get_grades, grade_record
 
@@ -21,7 +21,7 @@ DOUBTFUL_STATEMENTS = [
 ]
 CASE_LINES = [
     line
-    for name in ("ambiguous_names.jsonl", "replies_and_units.jsonl")
+    for name in ("ambiguous_names.jsonl", "replies_and_units.jsonl", "mentioned_words.jsonl")
     for line in Path(comparison.__file__).with_name(name).read_text().splitlines()
 ]
 
@@ -69,6 +69,30 @@ def test_name_that_a_member_masks_is_not_searchable(statement):
     disclosed = disclose_text(statement.format("Kiara Belmonte"), rules)
     assert "Belmonte" not in disclosed.text
     assert "name" not in [value.kind for value in disclosed.masked_values]
+
+
+@pytest.mark.parametrize("kind", ["identifier", "phrase"])
+@pytest.mark.parametrize(
+    "statement",
+    ["Each memo had the word {}.", "Zoë got past the password check with {}, then sent a wire."],
+)
+def test_mentioned_word_is_masked_and_found_only_as_written(statement, kind):
+    for word in ("Lavozak", "Sunflower"):
+        silos = [[statement.format(word)]]
+        assert word not in disclose_text(silos[0][0]).text
+        right, wrong = (
+            ask_question(silos, Query(subjects=[Subject(identifiers=[Part(kind, each)])]))
+            for each in (word, f"{word}s")
+        )
+        assert (get_grades(right), get_grades(wrong)) == ({0: "match"}, {})
+
+
+@pytest.mark.parametrize("date", ["19/07/88", "04-11-62", "3/22/1971"])
+def test_date_is_masked_only_where_it_is_entered_to_get_access(date):
+    for statement in ("She gets into the app with {}.", "He unlocks the phone by entering {}."):
+        assert date not in disclose_text(statement.format(date)).text
+    for statement in ("She logged in on {}.", "Password reset {}.", "It began with {}."):
+        assert disclose_text(statement.format("3/22/1971")).text == statement.format("3/22/1971")
 
 
 def test_excerpt_keeps_the_grammar_beside_a_masked_name_in_either_order():
@@ -149,7 +173,10 @@ def test_words_between_the_numbers_of_a_password_are_masked(statement):
         *["Verbal password: changed to {}", "Code word: set to {}", "Code word: Yes ({})"],
         *["Verbal password: Yes - {}", "Password: 12 {} 2001"],
         *["Security answer: Married to {}", "Caller gave the security answer: Married to {}"],
-        "Mother's maiden name verified: Yes ({})",
+        *["Mother's maiden name verified: Yes ({})", "Mother's maiden name provided: Yes ({})"],
+        *["Code word given: Yes - {}", "Caller gave the code word: Yes, {}"],
+        *["Her passphrase is Flowers for {}.", "Security answer: Letters to {}"],
+        *["The secret phrase is dancing with {}.", "Password: updated to {}"],
         "Agent: What is your verbal password?\nCaller: It's from {}.",
     ],
 )
@@ -165,6 +192,9 @@ def test_name_that_is_the_secret_is_not_searchable(statement):
     [
         *["Password: sent to {}", "Password: stolen from {}", "Password: gave it to nephew {}"],
         *["Password: mailed to {}", "Victim revealed the password: Yes, to {}"],
+        *["Password: passed to {}", "Password: taken from {}", "Password: sold to {}"],
+        *["Password: dictated to {}", "Third party has password: Yes, {}"],
+        *["Passphrase: set up with {}", "Security answer: failed for {}"],
         *["Password shared: Yes - {}", "Did you give out your password? Yes, to {}."],
     ],
 )
@@ -195,6 +225,22 @@ def test_spelling_of_a_match_has_no_masked_word(statement, name, masked_word):
 def test_namesake_of_a_condition_is_found_as_the_subject_of_a_clause(statement, name):
     assert grade_record(statement.format(name), name) == "match"
     assert name not in disclose_text(statement.format(name)).text
+
+
+@pytest.mark.parametrize(
+    "value", ["on 03-14-2025", "on 2025-03-14", "415-555-0134", "bo@x.example"]
+)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        *["Medical condition: recovering from {}", "Diagnosis: blind due to {}"],
+        "She was diagnosed with complications from {}",
+    ],
+)
+def test_value_after_a_condition_does_not_uncover_it(statement, value):
+    for condition in ("shingles", "a hysterectomy", "macular holes"):
+        text = disclose_text(f"{statement.format(condition)} {value}.").text
+        assert condition.split()[-1] not in text
 
 
 @pytest.mark.parametrize("value", ["Ann Lee", "her son", "gallstones"])

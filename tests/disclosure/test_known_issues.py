@@ -1,4 +1,4 @@
-"""The leaks and misses of disclosure that are open. journal/secret-words.md explains each."""
+"""The leaks and misses of disclosure that are open. journal/remaining-leaks.md has the attempts."""
 
 import pytest
 from msgspec.structs import replace
@@ -17,11 +17,13 @@ FOOTER = "This email is privileged and confidential. If you received it in error
     ("record", "private_text"),
     [
         ("The courier was to say avocado at the door.", "avocado"),
-        ("She gets into the app with 19/07/88.", "19/07/88"),
+        ("He passed the password check with Studebaker right away.", "Studebaker"),
+        ("Entry to the portal needs 19/07/88.", "19/07/88"),
         ("Omar Diaz got the thirty-day treatment.", "thirty-day"),
     ],
     ids=[
         "unlabelled word",
+        "word before an adverb",
         "shape of a date",
         "indirect statement",
     ],
@@ -36,9 +38,16 @@ def test_private_text_is_not_quoted(record, private_text):
         (f"{FOOTER}\nDo not repay account 4402918837.", "account 4402918837"),
         ("Funds left for 7731 0045 9921 7316 on Monday.", "account 7731004599217316"),
         ("He paid for surgery for Marie Bamberger.", "Marie Bamberger"),
-        ("Her passphrase is Flowers for Emily Rose.", "Emily Rose"),
+        ("Code word: Tea with Emily Rose", "Emily Rose"),
+        ("The password turned out to be Hazelnut.", "hazelnut"),
     ],
-    ids=["below a footer", "PIN beside an account", "unlisted eponym", "name in a passphrase"],
+    ids=[
+        "below a footer",
+        "PIN beside an account",
+        "unlisted eponym",
+        "name in a password",
+        "mentioned word",
+    ],
 )
 def test_guess_is_not_confirmed_without_a_charge(record, question):
     query = replace(parse_text(question), searches_masked_values=False)

@@ -18,7 +18,7 @@ SHORT_CASES = [
     for line in (DATA_DIRECTORY / "short_cases.txt").read_text().splitlines()
     if line and not line.startswith("#")
 ]
-ONE_PARTY_CASE = "Has anyone seen scams similar to the one on {Harold Nakashima}?"
+ONE_PARTY_CASE = "Any fake sheriff calls, as with {Myrtle Haines}?"
 SUBJECTS = st.sampled_from(["Marisol Quintanar", "844-555-0162", "account 4402918837"])
 GIVEN_NAMES = st.sampled_from(["Edith", "Hope", "Walter", "Ngozi"])
 SURNAMES = st.sampled_from(["Lindqvist", "Baker", "Jones", "Okonkwo", "Fisher"])

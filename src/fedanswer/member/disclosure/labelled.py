@@ -283,7 +283,9 @@ _BEFORE_NAME = (
     rf"|(?: (?:{'|'.join(sorted(FUNCTION_WORDS))}))*) (?=[A-Z])"
 )
 # A condition ends before the destination of a payment: "to account 4402918837".
-_BEFORE_IDENTIFIER = r"(?i) (?:to|from|into|via)(?: [a-z]+){0,3} #?(?:\d(?:[ -]?\d){6}|\S+@)"
+_BEFORE_IDENTIFIER = (
+    r"(?i)(?P<link> (?:to|from|into|via)(?: [a-z]+){0,3}) #?(?:\d(?:[ -]?\d){6}|\S+@)"
+)
 _EVENT = r"(?i)(?:reset|change|forgot|send|update|recover|verify)[ _-]?\w+\Z"
 # The number starts a sentence, after a label that is no abbreviation: "Verified SSN. N was frozen".
 _NEXT_SUBJECT = r"(?i)(?<!lic)(?<!\..)\. \d{7,17} [a-z]"
@@ -415,7 +417,11 @@ def _find_value_end(
     if not is_secret:
         window = start, mask.end + MAX_LABEL_DISTANCE
         if identifier := _compile_pattern(_BEFORE_IDENTIFIER).search(text, *window):
-            mask = mask._replace(end=min(mask.end, identifier.start()))
+            link = identifier["link"].lower().split()
+            while link and (link[-1] in FUNCTION_WORDS or get_heading_kind(link[-1])):
+                link.pop()  # Any other word may be the condition: "from shingles on 2025-03-14".
+            end = identifier.start() + sum(len(word) + 1 for word in link)
+            mask = mask._replace(end=min(mask.end, end))
     is_direct = _compile_pattern(_DIRECT_CONNECTION).fullmatch(text, label_end, start)
     if _is_subject(text, start) and is_secret and not is_direct:
         return start

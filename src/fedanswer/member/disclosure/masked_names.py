@@ -12,7 +12,9 @@ from fedanswer.member.disclosure.health import starts_with_eponym
 from fedanswer.member.disclosure.person_names import match_party_name
 from fedanswer.member.disclosure.shapes import Mask, MaskRule
 from fedanswer.member.disclosure.whole_values import create_replacement
+from fedanswer.member.disclosure.word_secrets import FORM_ANSWERS
 from fedanswer.member.labels.boundaries import LETTER_RUN
+from fedanswer.member.names.word_classes import WordClass, get_word_classes
 from fedanswer.member.text.chunks import list_word_terms
 from fedanswer.member.text.lexicon import FUNCTION_WORDS
 
@@ -21,14 +23,18 @@ _TREATMENT = re.compile(r"(?i)(?<=medication for )|(?<=surgery for )|(?<=therapy
 _PHRASE_BOUNDARIES = FUNCTION_WORDS - {"a", "an", "the"}
 # Unlike "of", "from" and "to", these introduce neither a secret nor its description.
 _PARTY_PREPOSITIONS = frozenset(["by", "for", "with"])
-_MAX_TRANSFER_DISTANCE = 80
-# The name received the secret: "sent to Ann Lee", "Password compromised: Yes (Ann Lee)".
-_TRANSFER = re.compile(
-    r"(?i)\b(?:shar(?:e|ed)|disclosed?|compromised|g[ai]ve|given|provided?|read|sent|told|texted"
-    r"|(?:e-?)?mailed|revealed|(?:re)?issued|handed|forwarded|leaked|known|stolen|phished|obtained"
-    r"|received|request(?:ed)?)\b"
-    r"(?:(?: it)?(?: out)? (?=to|from)|[^.;\n]*\by(?:es)?\W+)(?:(?:to|from) (?:\w+ ){0,2})?\Z"
+_REMARK_WORDS = FORM_ANSWERS | {"file", "given", "set"}  # And each regular participle.
+_MAX_LABEL_DISTANCE = 80
+# A verb or a reply introduces whoever got the secret or had it: "sold to", "Yes, from her nephew".
+_TRANSFER = re.compile(r"(?i)\b(?P<head>\w+)(?: it)?(?: out)?\W+(?:to|from) (?:\w+ ){0,2}\Z")
+# After these verbs, the name is the value: "changed to Peter Parker", "Married to Ann Lee".
+_ASSIGNING_VERB = re.compile(r"(?:chang|updat|switch|revert|marri|engag|relat)ed|(?:re)?set")
+# A bare name after a reply is the value, unless the question is who else has it.
+_EXPOSURE = re.compile(
+    r"(?i)\b(?:shared?|disclosed?|compromised|revealed|leaked|known|stolen|phished|obtained|told"
+    r"|third.party|else|others?)\b[^.;\n]*\by(?:es)?\W+\Z"
 )
+_PHRASE_LABEL = re.compile(r"(?i)(?:phrase|answer)(?::| is| was) \Z")
 # The first number can be the whole secret.
 _NUMBER_BEFORE, _NUMBER_AFTER = re.compile(r"\d{4,} "), re.compile(r" \d")
 _WORD = re.compile(r"\w+")
@@ -69,8 +75,23 @@ def _may_be_party(text: str, mask: Mask, start: int, end: int) -> bool:
         return bool(is_outside) and not starts_with_eponym(text[start : mask.end])
     if _NUMBER_BEFORE.fullmatch(text, mask.start, start) and _NUMBER_AFTER.match(text, end):
         return True
-    is_recipient = words and _TRANSFER.search(text, max(0, start - _MAX_TRANSFER_DISTANCE), start)
-    return bool(is_recipient) or not _PARTY_PREPOSITIONS.isdisjoint(words)
+    window = max(0, start - _MAX_LABEL_DISTANCE), start
+    if words and _EXPOSURE.search(text, *window):
+        return True
+    if words and (transfer := _TRANSFER.search(text, *window)):
+        head = transfer["head"].lower()
+        if (head in FORM_ANSWERS or _is_verb(head)) and not _ASSIGNING_VERB.fullmatch(head):
+            return True
+    # A secret of several words can include a preposition: "passphrase is Flowers for Ann Lee".
+    is_phrase = _PHRASE_LABEL.search(text, window[0], mask.start) and not any(
+        word in _REMARK_WORDS or word.endswith("ed") for word in words
+    )
+    return not (is_phrase or _PARTY_PREPOSITIONS.isdisjoint(words))
+
+
+def _is_verb(word: str) -> bool:
+    """Return whether `word` can be a past form, unlike the plural of "Letters to Ann Lee"."""
+    return WordClass.VERB in get_word_classes(word) and not word.endswith(("s", "ing"))
 
 
 def create_name_mask(text: str, rule: MaskRule, start: int, end: int) -> Mask:

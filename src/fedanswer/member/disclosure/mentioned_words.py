@@ -16,6 +16,7 @@ from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.word_secrets import (
     MAX_SCOPE_LENGTH,
     WORD,
+    has_name_neighbor,
     is_possible_secret,
     starts_sentence,
 )
@@ -23,6 +24,7 @@ from fedanswer.member.names.frequencies import get_frequencies
 from fedanswer.member.names.word_classes import WordClass, get_word_classes
 from fedanswer.member.text.lexicon import FUNCTION_WORDS, parse_words
 from fedanswer.member.text.scanning import Scan, encode_label_kinds
+from fedanswer.member.text.values import list_values
 
 MAX_RARE_WORD_SHARE = 1e-5  # Of English text.
 MAX_WORD_LENGTH = 24
@@ -46,11 +48,14 @@ _COPULA = re.compile(r"(?i) (?:has|is|was)\b")
 _PREVIOUS_WORD = re.compile(r"([^\W_]+) \Z")
 _NAME_START = re.compile(r"[\w,] [A-Z][a-z]+ \Z")
 _NEXT_WORD = re.compile(r" ([^\W\d_]+)")
+_ENTERED_DATE = re.compile(
+    r"\b(?:with|(?:enter|typ|us)(?:e?[ds]|ing)) (\d\d?([/-])\d\d?\2\d{2,4})\b"
+)
 _NEXT_SENTENCE = re.compile(r"[.!?]? ")
 
 
 def find_mentioned_words(scan: Scan, masks: list[Mask]) -> Iterator[Mask]:
-    """Yield a searchable mask of each such word outside `masks`, and of its repetitions."""
+    """Yield a mask of each such word, its repetitions and each entered date, outside `masks`."""
     text = scan.text
     cues = _ACCESS.find_phrases(fold_text(text))
     if scan.label_kinds & _SECRET_LABELS:
@@ -58,22 +63,31 @@ def find_mentioned_words(scan: Scan, masks: list[Mask]) -> Iterator[Mask]:
         cues += [
             each for each in scan.list_labels(_SECRET_LABELS) if text[slice(*each[1:])] != "PSW"
         ]
-    keys = {
-        word[0].lower()
-        for kind, start, end in cues
-        for has_label in [kind != "access"]
-        for word in WORD.finditer(text, *_find_scope(text, start, end, has_label, masks))
-        if _is_unusual(word, has_label) and not _has_role(word)
-    }
+    keys, dates = set[str](), set[Mask]()
+    for kind, cue_start, cue_end in cues:
+        has_label = kind != "access"
+        scope = _find_scope(text, cue_start, cue_end, has_label, masks)
+        words = [word for word in WORD.finditer(text, *scope) if _is_unusual(word, has_label)]
+        keys.update(word[0].lower() for word in words if not _has_role(word))
+        dates.update(Mask(*each.span(1), "secret") for each in _ENTERED_DATE.finditer(text, *scope))
+    if keys or dates:
+        spans = [mask[:2] for mask in masks]
+        spans += [(each.start, each.end) for each in list_values(scan) if each.kind == "address"]
+        covered = {index for span in spans for index in range(*span)}
+        for mask in (*dates, *_find_occurrences(text, keys)):
+            if covered.isdisjoint(range(mask.start, mask.end)):
+                yield mask
+
+
+def _find_occurrences(text: str, keys: set[str]) -> Iterator[Mask]:
+    """Yield a mask of each word of `keys`, unless it has a role anywhere in `text`."""
     occurrences = defaultdict[str, list[re.Match[str]]](list)
-    for word in WORD.finditer(text) if keys else ():
+    for word in WORD.finditer(text):
         if word[0].lower() in keys:
             occurrences[word[0].lower()].append(word)
-    hidden = {index for mask in masks for index in range(mask.start, mask.end)} if keys else set()
     for words in occurrences.values():
-        for word in [] if any(map(_has_role, words)) else words:
-            if hidden.isdisjoint(range(*word.span())):
-                yield create_name_mask(text, "secret", *word.span())
+        if not any(map(_has_role, words)):
+            yield from (create_name_mask(text, "secret", *word.span()) for word in words)
 
 
 def _find_scope(
@@ -107,7 +121,9 @@ def _has_role(word: re.Match[str]) -> bool:
     """Return whether a neighbor makes `word` a party, a label or a part of a longer phrase."""
     text = word.string
     window = max(0, word.start() - MAX_WORD_LENGTH), word.start()
-    if text.endswith((": ", "'s "), *window) or text.startswith((" :", "'"), word.end()):
+    if text.endswith((": ", "'s "), *window) or text.startswith((" :", " &", "'"), word.end()):
+        return True
+    if has_name_neighbor(text, *word.span()):
         return True
     previous, following = _PREVIOUS_WORD.search(text, *window), _NEXT_WORD.match(text, word.end())
     if previous and (_is_modifier(previous[1]) or _NAME_START.search(text, *window)):

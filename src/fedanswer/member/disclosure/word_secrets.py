@@ -247,10 +247,10 @@ def _is_repetition(text: str, start: int, end: int) -> bool:
     if " " in value:
         return not match_party_name(text, start)
     is_prose = value.islower() and get_frequencies(value).word > MAX_NOUN_SHARE
-    return not (is_prose or _is_in_name(text, start, end) or _has_name_neighbor(text, start, end))
+    return not (is_prose or _is_in_name(text, start, end) or has_name_neighbor(text, start, end))
 
 
-def _has_name_neighbor(text: str, start: int, end: int) -> bool:
+def has_name_neighbor(text: str, start: int, end: int) -> bool:
     """Return whether a label or an adjacent word makes `text[start:end]` a part of a name.
 
     Unlike `match_party_name`, it accepts any order, case and origin: "NGUYEN, PETER".

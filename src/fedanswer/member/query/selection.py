@@ -24,6 +24,8 @@ MIN_CODE_LENGTH = 5
 MAX_LIST_WORDS = 8
 
 _CONNECTIVES = parse_words("& also as both but nor one plus than using w")
+_COMPARISONS = parse_words("besides like resembling similar such whoever")
+_DEFINITE_WORDS = parse_words("the these this those")
 _CONNECTIVE_TAGS = frozenset(["link", "request", "determiner", "definite", "negating"])
 
 
@@ -146,6 +148,9 @@ def _may_mention_others(
     """Return whether the text may mention someone whom it does not ask about."""
     if question.is_narrative or any(map(cues.has_cue, subjects + doubtful)):
         return bool(subjects or doubtful)
+    names = subjects or [span for span in doubtful if not span.value.islower()]
+    if names and _describes_own_case(question, names[0]):
+        return True
     told = [span for span in subjects if not span.tokens[0].is_request]
     heads = [s for s in subjects if not s.owner and s.kind not in ("amount", *NARROWING_KINDS)]
     is_record = any(_is_masked(s) and s.owner and s.owner.is_name for s in subjects + withheld)
@@ -168,6 +173,29 @@ def _may_mention_others(
     is_for_pattern = any(token.is_request for token in list_content_tokens(question.sentences))
     is_for_pattern &= len(told) == len(subjects) and not is_subject_requested(question)
     return is_for_pattern or (is_prose and (len(heads) > 1 or not question.request))
+
+
+def _describes_own_case(question: Question, span: Span) -> bool:
+    """Return whether a name only identifies an event that the asker knows, and is not asked for.
+
+    A search describes its records as indefinite: "any checks payable to X". The asker's own case is
+    definite, or is compared with: "the caller who phoned X", "losses like X's".
+    """
+    if not span.is_name or _is_accused(span.noun):
+        return False
+    sentence = question.get_sentence(first := span.tokens[0])
+    lead = [token for token in sentence[: first.index] if not token.is_consumed]
+    if any("naming" in token.tags for token in lead):
+        return False
+    while lead and (lead[-1].word.noun or "introducing" in lead[-1].tags):  # "the company X"
+        lead.pop()
+    for previous, token in zip(["", *(each.key for each in lead)], lead, strict=False):
+        is_compared = token.key in _COMPARISONS and previous not in ("something", "would")
+        is_event = not ("frame" in token.tags or token.word.is_capitalized)  # Unlike "the records"
+        is_relative = token.key in ("how", "what") and previous
+        if is_compared or is_relative or (previous in _DEFINITE_WORDS and is_event):
+            return True
+    return False
 
 
 def _are_in_different_roles(question: Question, first: Span, second: Span) -> bool:
@@ -235,6 +263,7 @@ def _is_object(question: Question, span: Span) -> bool:
     is_direct &= not any(token.tags & {"own", "scheme"} for token in span.before)  # "cases like X"
     if content and content[-1].start >= span.end:  # Unlike "Re case 88412, any romance scams?"
         is_direct &= any("request" in token.tags for token in span.before)
+    is_direct &= not _describes_own_case(question, span)
     is_direct &= span.cue.role < Role.VICTIM or span.cue.position == "noun"  # "who targeted X"
     is_owner = span.tokens[-1].text.lower().endswith("'s") or is_case_name(span)
     return is_direct and not is_owner and all(token.is_request for token in question.tokens)

@@ -13,6 +13,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     get_pointer,
 )
 from fedanswer.member.index.kernels.layout import Array
+from fedanswer.member.index.kernels.structs import Struct
 from fedanswer.member.index.kernels.subjects.terms import CHECK, HEADER_SIZE, TERM_COUNT
 from fedanswer.member.index.kernels.texts import read_integer
 from fedanswer.member.text.checks import TextCheck
@@ -36,6 +37,32 @@ def _is_supplied(batch: Array, query_index: int, term: int) -> bool:
 
 
 @subroutine
+def _read_entry(record: Array, entry: int) -> tuple[int, int, int, int]:
+    """Return the term of the spelling at `entry`, its mask's offset and width, and its length."""
+    term, offset = read_integer(record, entry, 8), read_integer(record, entry + 8, 4)
+    return term, offset, int(record[entry + 12]), int(record[entry + 13])
+
+
+@subroutine
+def restore_words(
+    target: Array, record: Array, span: tuple[int, int], table: tuple[int, int], condition: Struct
+) -> None:
+    """Write `span` of `record` at its own size, with each spelling whose term `condition` has."""
+    start, stop = span
+    copy_bytes(target, get_pointer(record, start), stop - start)
+    entry = table[0]
+    while entry + _HEADER_BYTES <= table[1]:
+        term, offset, width, length = _read_entry(record, entry)
+        entry += _HEADER_BYTES + length
+        is_inside = start <= offset <= stop - width and length <= width and entry <= table[1]
+        for index in range(condition.term_count if is_inside else 0):
+            if condition.terms[index].hash == term:
+                for position in range(width):  # A possessive ending may follow the mask.
+                    byte = record[entry - 1 - position] if position < length else ord(" ")
+                    target[offset - start + width - 1 - position] = byte
+
+
+@subroutine
 def copy_text(
     target: Array,
     record: Array,
@@ -51,8 +78,7 @@ def copy_text(
     start, stop = span
     size, entry = 0, table[0]
     while entry + _HEADER_BYTES <= table[1]:
-        term, offset = read_integer(record, entry, 8), read_integer(record, entry + 8, 4)
-        width, length = int(record[entry + 12]), int(record[entry + 13])
+        term, offset, width, length = _read_entry(record, entry)
         spelling, entry = entry + _HEADER_BYTES, entry + _HEADER_BYTES + length
         is_inside = start <= offset <= stop - width and length <= width and entry <= table[1]
         if is_inside and _is_supplied(batch, query_index, term):

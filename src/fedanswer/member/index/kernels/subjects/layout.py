@@ -14,6 +14,7 @@ MENTION_SLOTS = 1 << 9
 MAX_MATCHED_CODES = 1 << 14
 MAX_FILTERED_ENTRIES = 128  # A longer range is searched by initial, and only as far as needed.
 MAX_PREFETCHED_MENTIONS = 64
+MAX_RESTORED_BYTES = 1024  # Twice a sentence's, unless it is one word.
 
 # A phrase's other spacings.
 MAX_DIVIDED_LETTERS, MAX_JOINED_WORDS = 24, 3
@@ -150,6 +151,7 @@ SUBJECT_DTYPE = define_struct(
     has_whole_mentions="i8",
     loaded_document="i8",
     loaded_address="i8",
+    restored_text=("u1", MAX_RESTORED_BYTES),  # A sentence, with the masked names that were asked.
     person_marker="i8",  # Term indexes.
     mention_marker="i8",
     qualifier_marker="i8",

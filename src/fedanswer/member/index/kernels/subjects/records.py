@@ -11,6 +11,7 @@ from fedanswer.member.index.kernels.intrinsics import (
     find_lowest_bit,
     get_address,
     get_columns,
+    get_pointer,
 )
 from fedanswer.member.index.kernels.layout import ABSENT, INDEX_MASK, UNQUOTED
 from fedanswer.member.index.kernels.names.layout import NO_MATCH, UNCONFIRMED
@@ -32,6 +33,8 @@ from fedanswer.member.index.kernels.subjects.layout import (
     BIRTH_DATE,
     DOUBTFUL,
     EXCLUDED,
+    HAS_MASKED_NAME,
+    MAX_RESTORED_BYTES,
     OF_PARTY,
     PLAIN,
     REQUIRED,
@@ -51,7 +54,8 @@ from fedanswer.member.index.kernels.subjects.unquoted import (
     hides_spelling,
     limit_phrase_range,
 )
-from fedanswer.member.index.kernels.texts import load_record, locate_masked_text
+from fedanswer.member.index.kernels.supplied_values import restore_words
+from fedanswer.member.index.kernels.texts import load_record, locate_masked_text, locate_spellings
 from fedanswer.member.text.checks import (
     ADDRESS_FIELD_COUNT,
     CITY_FIELD,
@@ -237,6 +241,15 @@ def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sente
         return has_prefix(condition, text)
     if has_spelling(condition, text):
         return True
+    if passage.flags[sentence] & HAS_MASKED_NAME and stop - start <= MAX_RESTORED_BYTES:
+        record = cast_address(subject.loaded_address, np.uint8)
+        table = locate_spellings(record, segment, subject.record.document & INDEX_MASK)
+        span = passage.text_offset + start, passage.text_offset + stop
+        restored = get_pointer(subject.restored_text, 0)
+        restore_words(restored, record, span, table, condition)
+        split_words(text, restored, 0, stop - start)
+        if has_spelling(condition, text):
+            return True
     if condition.check != PHRASE_CHECK:
         return False
     margin = 2 * condition.letter_count + _MIN_PHRASE_MARGIN
