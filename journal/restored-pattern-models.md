@@ -5,7 +5,7 @@
 ## Problem
 
 The [refit for precision](pattern-precision.md) aimed at 78% precision for schemes in other words. It was chosen on `j`, `g` and `unseen`, and compared only with 0.4.0.
-Nobody had run 0.5.0 on the blind set that followed it. There 0.5.0 has 62/71 and the refit 58/64, so the refit gained nothing on the only data that had not guided it.
+On the blind set that followed it, 0.5.0 has 62/71 and the refit 58/64, so the refit gained nothing on the only data that had not guided it.
 
 ## Options
 

@@ -53,6 +53,10 @@ TEXT_CASES = [
     ("Pacific Quillfeather LLC", "Wire to Pacific Quillfeather LLC.", MATCH),
     ("Quillfeather LLC", "Wire to Pacific Quillfeather LLC.", POSSIBLE),
     *((f"{name} moved to Ohio", f"Dana {name} called.", LISTED) for name in ("Fields", "Powers")),
+    *(
+        (f"Has anyone seen {value}?", f"1) {value}\n2) unknown", MATCH)
+        for value in ("364.56224.5", "8CDZY82043J992316", "06 53 97 52 37", "6-RBG-973")
+    ),
     ("100 Oak Ridge Rd", "Lives at 100 Oak Run Rd.", ABSENT),
     *(
         case

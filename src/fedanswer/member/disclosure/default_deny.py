@@ -321,7 +321,7 @@ class _Finder:
         ]
 
     def _is_joined(self, left: _Token, right: _Token) -> bool:
-        if self._starts_address(left, right):
+        if self._starts_address(left, right) or _is_item_number(left, self._text):
             return False
         if (
             left.digits and right.digits and _PAUSE.fullmatch(self._text, left.end, right.start)
@@ -557,6 +557,12 @@ def _is_short_quantity(tokens: list[_Token], text: str) -> bool:
         is_round = text[tokens[-1].start : end].lower() in ("hundred", "thousand")
         return is_round and (is_count(text, start, end) or shareable.is_money(text, start, end))
     return is_quantity(text, start, end) or is_in_name(text, start, end)
+
+
+def _is_item_number(token: _Token, text: str) -> bool:
+    """Return whether `token` starts a line as "1) " does, so that it is no group of a value."""
+    starts_line = text[token.start - 1 : token.start] in ("", "\n")
+    return starts_line and len(token.digits) == 1 and text.startswith(") ", token.end)
 
 
 def _is_function_digit(token: _Token, text: str) -> bool:
