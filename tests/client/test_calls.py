@@ -251,7 +251,8 @@ def test_follow_up_whose_aggregator_fails_is_unavailable_at_once(harness, state,
 
 
 @pytest.mark.parametrize(
-    ("gaps_s", "expected_s"), [([20], 0.55), ([20, 20], 20.55), ([20, *[0.05] * 60, 20], 4.1)]
+    ("gaps_s", "expected_s"),
+    [([20], 0.05), ([20, 20], 20.05), ([20, *[0.05] * 60, 20], 3.1), ([0.45], 0.05), ([0.2], 0.2)],
 )
 def test_only_an_isolated_stall_of_the_event_loop_is_omitted(monkeypatch, gaps_s, expected_s):
     now_s = 0
