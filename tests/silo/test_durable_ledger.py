@@ -214,6 +214,25 @@ async def test_rollback_of_both_copies_is_refused_until_accepted(
         assert ledger.recovered.is_set()
 
 
+@pytest.mark.parametrize("is_superseded", [True, False])
+async def test_unconfirmed_counts_apply_only_if_no_later_boot_has_served(
+    boot_ledger, stores, is_superseded
+):
+    final_counts = Reservation(b"", 1, 5, 5, {"a/x": AccountRecord(9, 2, 2)}, 1)
+    async with boot_ledger() as ledger:
+        await ledger.append_entries([TOP_UPS[1]])
+        stores.is_available = False
+        with pytest.raises(RefusalError):
+            await ledger.append_entries([final_counts], timeout_s=0.01)
+        while len(await asyncio.to_thread(ledger.files.read_log)) < 3:
+            await asyncio.sleep(0.01)
+    stores.is_available = True
+    for disk in ["standby"] * is_superseded + ["first"]:
+        async with boot_ledger(disk) as ledger:
+            expected = TOP_UPS[1] if is_superseded else final_counts
+            assert ledger.session.state.get_entries(Reservation) == [expected]
+
+
 async def test_running_silo_refills_emptied_stores(boot_ledger, read_retractions, stores):
     async with boot_ledger() as ledger:
         expected = await retract_documents(ledger, 1, 10_000)

@@ -33,6 +33,7 @@ from fedanswer.member.silo.ledger.entries import (
     LedgerState,
     LogAnchor,
     Manifest,
+    Reservation,
     Retraction,
     Segment,
     split_by_size,
@@ -166,8 +167,12 @@ class LedgerSession:
         Raises OutOfSyncError, and writes no record, unless `condition` holds after the fence.
         """
         mark = yield DiskCall(self._disk.read_mark)
+        reservations = []
         for key, payload in (yield DiskCall(self._disk.read_log)):
-            self._replay.apply_record(key, self._codec.decode_entry(payload))
+            if isinstance(entry := self._codec.decode_entry(payload), Reservation):
+                reservations.append((key.stream, entry))
+                entry = Bundle(())
+            self._replay.apply_record(key, entry)
         local_ends = dict(self._replay.end_indexes)
         if not (is_first_attempt := self._writer.boot == NO_BOOT):
             stored = yield from self._read_head()
@@ -176,6 +181,12 @@ class LedgerSession:
                 stored = yield from self._start_boot(mark, unix_time_s)
             except FencedError:  # A dead predecessor's fence may have reached only a minority.
                 stored = yield from self._start_boot(mark, unix_time_s)
+        # A later boot has served with the stores' reservations. What only this disk has of a
+        # superseded boot was never confirmed, and would change the usage now.
+        last_stream = max(stored.end_indexes, default=b"") if stored.has_reached(mark) else b""
+        for stream, reservation in reservations:
+            if stream >= last_stream:
+                self.state.apply_entry(reservation)
         listing = yield from self._check_condition()
         if self.write_ticket:
             if self.condition != (ticket := tickets.create_owner_ticket(self._writer.stream)):
