@@ -162,7 +162,7 @@ class Network:
 
 
 class SeparatePair:
-    """Gives MEMBER's two processes their own keys, trust directories, sockets and links."""
+    """Gives MEMBER's two processes their own admin sockets and links."""
 
     def __init__(self, cluster, network):
         self.cluster, self._supervisor = cluster, Supervisor(cluster.layout)
@@ -170,15 +170,7 @@ class SeparatePair:
         for node in reversed(NODES):
             cluster.stop_node(node.name)
         self.config_files = list(map(cluster.layout.get_config_file, NODES))
-        directory = self.config_files[0].parent
-        shutil.copytree(directory / "trust", directory / "trust-2")
-        shutil.rmtree(directory / "trust-2" / "release-copy", ignore_errors=True)
-        shutil.copy(directory / "member.key", directory / "member-2.key")
-        second = {
-            "trust_directory": "trust-2",
-            "key_file": "member-2.key",
-            "admin_socket": "2.sock",
-        }
+        second = {"admin_socket": "2.sock"}
         for node, path, changes in zip(NODES, self.config_files, [{}, second], strict=True):
             fields = msgspec.toml.decode(path.read_text()) | changes
             fields["peer_address"] = network.add_link("pair", fields["peer_address"])

@@ -8,10 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from fedanswer import Client, RefusalError, SiloAdmin
+from fedanswer.common.config import read_config
+from fedanswer.member.silo.admin.control_changes import notify_silo
 from fedanswer.member.silo.admin.release_report import report_releases
+from fedanswer.member.silo.config import SiloConfig
+from fedanswer.member.silo.trust import TrustDirectory
 from tests.cluster.pairs import CORPUS, MEMBER, NODES, create_document, format_account
 from tests.governance.commands import invoke_command
-from tests.support import wait_until
+from tests.support import expect_error, run_command, wait_until
 
 DAILY_LIMIT = 300
 PRIMARY, STANDBY = (node.name for node in NODES)
@@ -71,6 +75,29 @@ def test_takeovers_and_moves_back_exceed_no_limit_and_cite_nothing_retracted(clu
     assert DAILY_LIMIT * 0.57 < citation_count <= DAILY_LIMIT
     releases = report_releases(silo.config, 0, math.inf)
     assert sum(len(row.references) for row in releases) >= citation_count + 4
+
+
+def test_commands_of_silo_toml_reach_a_standby_that_has_its_own_files(cluster, silo, tmp_path):
+    config_file = cluster.get_silo_config_path(MEMBER)
+    standby = read_config(cluster.layout.get_config_file(NODES[1]), SiloConfig)
+    for name in ("key_file", "trust_directory", "data_directory"):
+        assert not getattr(standby, name).samefile(getattr(silo.config, name))
+    cluster.kill_node(PRIMARY)
+    wait_for_takeover(cluster, STANDBY)
+    with Client.from_profile(cluster.get_profile_path("alder")) as client:
+        assert count_citations(client, 0, "carol") == 1
+        silo.set_block("alder")
+        assert count_citations(client, 0) == 0
+    assert "carol" in run_command("silo", "export-log", "--config", config_file, check=True).stdout
+    options = {"config": config_file, "investigator": "erin"}
+    invoke_command("silo", "issue", output=tmp_path / "erin.toml", **options)
+    invoke_command("silo", "revoke", **options)
+    invoke_command("silo", "pause", config=config_file)
+    assert silo.get_status().state == "paused"
+    assert list(standby.trust_directory.glob("issued/*"))
+    assert TrustDirectory(standby.trust_directory).read_controls().revocations
+    with expect_error("unavailable"):  # A takeover has followed the command's edit.
+        notify_silo(silo.config, 60)
 
 
 def test_cluster_reopens_with_the_process_that_was_active(cluster, silo, image_file):

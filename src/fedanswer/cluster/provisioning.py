@@ -5,9 +5,11 @@ machines. Every function can be repeated after an interruption.
 """
 
 import os
+import shutil
 import stat
 import time
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -44,6 +46,7 @@ from fedanswer.member.governance.changes import (
 from fedanswer.member.governance.proposals import review_proposal
 from fedanswer.member.silo import membership
 from fedanswer.member.silo.config import Disclosures, SiloConfig
+from fedanswer.member.silo.key_rotation import get_next_key_file
 from fedanswer.member.silo.trust import TrustDirectory
 from fedanswer.operator.coordinator.config import CoordinatorConfig
 from fedanswer.platform.attester import Attester
@@ -242,8 +245,9 @@ def _read_member_keys(layout: Layout, topology: Topology) -> dict[str, PrivateKe
 def _read_newest_chain(layout: Layout, topology: Topology) -> PolicyChain:
     """Include the policies that silos learned while running, so that the chain cannot fork."""
     chain = PolicyChain.read(layout.policy_file)
-    for config in _read_silo_configs(layout, topology):
-        if config.service_id is not None:
+    nodes = (node for node in topology.list_nodes() if node.role in ("silo", "standby"))
+    for file in filter(Path.exists, map(layout.get_config_file, nodes)):
+        if (config := read_config(file, SiloConfig)).service_id is not None:
             chain.extend(TrustDirectory(config.trust_directory).read_unverified_policies())
     return chain
 
@@ -304,7 +308,7 @@ def _configure_member(
 
 
 def _configure_pair(layout: Layout, topology: Topology, standby: Node) -> None:
-    """The two share the trust directory and the socket, so silo.toml reaches the active one."""
+    """The two share only the admin socket and the desk's address, which follow the active one."""
     silo_file = layout.get_config_file(Node(standby.member, "silo"))
     own, peer = (topology.replication_addresses[standby.member + s] for s in ("", STANDBY_SUFFIX))
     _set_config_field(silo_file, "replication_address", own)
@@ -313,13 +317,26 @@ def _configure_pair(layout: Layout, topology: Topology, standby: Node) -> None:
 
 
 def write_standby_config(layout: Layout, standby: Node) -> None:
-    """Derive it from silo.toml, which the member may have edited."""
+    """Derive it from silo.toml, which the member may have edited, and copy the keys and trust/."""
     silo_file = layout.get_config_file(Node(standby.member, "silo"))
+    silo, directory = read_config(silo_file, SiloConfig), silo_file.with_name("standby")
+    trust_directory, key_file = directory / "trust", directory / "member.key"
+    if not trust_directory.exists():
+        shutil.rmtree(staged := directory / "trust.new", ignore_errors=True)
+        ignored = shutil.ignore_patterns("release-copy", ".*")
+        shutil.copytree(silo.trust_directory, staged, ignore=ignored)
+        staged.rename(trust_directory)
+    write_file(key_file, silo.key_file.read_bytes(), PRIVATE_MODE)
+    with suppress(FileNotFoundError):
+        next_key = get_next_key_file(silo).read_bytes()
+        write_file(get_next_key_file(replace(silo, key_file=key_file)), next_key, PRIVATE_MODE)
     fields = msgspec.toml.decode(silo_file.read_text("utf-8-sig"))
     fields.pop("monitoring_address", None)
     fields |= {
         "replication_address": fields["peer_address"],
         "peer_address": fields["replication_address"],
+        "key_file": os.path.relpath(key_file, silo_file.parent),
+        "trust_directory": os.path.relpath(trust_directory, silo_file.parent),
         "data_directory": os.path.relpath(layout.get_data_directory(standby), silo_file.parent),
     }
     write_file(layout.get_config_file(standby), msgspec.toml.encode(fields), PRIVATE_MODE)

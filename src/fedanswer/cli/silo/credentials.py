@@ -14,6 +14,7 @@ from fedanswer.common.errors import FedanswerError, UsageError
 from fedanswer.common.protocol.credentials import CredentialRole, InvestigatorName, Revocation
 from fedanswer.common.protocol.encoding import Bytes32
 from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.admin.control_changes import resolve_directories
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.trust import TrustDirectory
 
@@ -70,7 +71,7 @@ def issue_credential(
         raise UsageError("invalid_argument", "Pass either --investigator or --any-investigator")
     _check_name(investigator)
     require_new_path(output)
-    settings = read_config(config, SiloConfig)
+    settings = resolve_directories(read_config(config, SiloConfig))
     flags: dict[CredentialRole, bool] = {"auditor": auditor, "desk": desk, "records": records}
     role, *other_roles = [name for name, is_set in flags.items() if is_set] or ["investigator"]
     if other_roles:
@@ -169,7 +170,7 @@ def revoke_credential(
         key = None if public_key is None else msgspec.convert(bytes.fromhex(public_key), Bytes32)
     except ValueError:
         raise UsageError("invalid_argument", "--public-key is not 64 hexadecimal digits") from None
-    admin = SiloAdmin.from_config(config)
+    admin = SiloAdmin(resolve_directories(read_config(config, SiloConfig)))
     revoked_at_s = choose_revocation_time(admin.config, investigator)
     revocation = Revocation(admin.member, revoked_at_s, investigator, key)
     signed = PrivateKeys.read(admin.config.key_file).sign_message("revocation", revocation)

@@ -11,6 +11,7 @@ from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import print_json
 from fedanswer.common.config import read_config
 from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.admin.control_changes import resolve_directories
 from fedanswer.member.silo.admin.messages import POSSIBLE_COPY_ADVICE, SourceStatus
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.spreadsheets import escape_for_terminal
@@ -73,7 +74,7 @@ def diagnose_silo(config: ConfigPath, as_json: JsonFlag = False) -> None:
     """Name what is wrong and how to fix it. Exits with 1 if anything is."""
     from fedanswer.member.silo.admin.doctor import run_checks
 
-    findings = list(run_checks(read_config(config, SiloConfig)))
+    findings = list(run_checks(resolve_directories(read_config(config, SiloConfig))))
     if as_json:
         print_json(findings)
     else:
@@ -94,7 +95,7 @@ def inspect_attestation(
     """Verify and explain attestation evidence. Exits with 1 if this silo would refuse any."""
     from fedanswer.member.silo.admin.inspection import inspect_enclaves
 
-    reports = inspect_enclaves(read_config(config, SiloConfig), evidence_file)
+    reports = inspect_enclaves(resolve_directories(read_config(config, SiloConfig)), evidence_file)
     if as_json:
         print_json(reports)
     else:

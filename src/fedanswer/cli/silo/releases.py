@@ -12,6 +12,7 @@ from fedanswer.cli.silo.options import ConfigPath, JsonFlag
 from fedanswer.cli.silo.output import open_output, print_json
 from fedanswer.common.config import read_config
 from fedanswer.member.silo.admin.client import SiloAdmin
+from fedanswer.member.silo.admin.control_changes import resolve_directories
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.locks import is_silo_running
 from fedanswer.member.spreadsheets import create_csv_writer, escape_for_terminal
@@ -62,7 +63,7 @@ def export_release_log(
     start_s = since.replace(tzinfo=UTC).timestamp() if since else -math.inf
     end_s = until.replace(tzinfo=UTC).timestamp() if until else math.inf
     end_s += timedelta(days=1).total_seconds()
-    settings = read_config(config, SiloConfig)
+    settings = resolve_directories(read_config(config, SiloConfig))
     releases = report_releases(settings, start_s, end_s, document, archive or ())
     with open_output(output) as file:
         if file_format == "jsonl":
@@ -76,7 +77,7 @@ def export_release_log(
 
 def _report_change(config: Path, message: str) -> None:
     print(message)
-    if not is_silo_running(read_config(config, SiloConfig)):
+    if not is_silo_running(resolve_directories(read_config(config, SiloConfig))):
         notice = "No silo runs here. Other machines learn of the change once this one has started."
         typer.echo(notice, err=True)
 

@@ -31,7 +31,11 @@ from fedanswer.common.protocol.sources import MAX_SOURCE_LENGTH, SourceMode, Sou
 from fedanswer.member.index.types import ImportCounts
 from fedanswer.member.silo.admin import messages
 from fedanswer.member.silo.admin.call import CallGroup, open_call
-from fedanswer.member.silo.admin.control_changes import edit_controls, notify_silo
+from fedanswer.member.silo.admin.control_changes import (
+    edit_controls,
+    notify_silo,
+    resolve_directories,
+)
 from fedanswer.member.silo.admin.feed import Feed
 from fedanswer.member.silo.admin.importing import (
     ImportProbe,
@@ -109,7 +113,6 @@ class SiloAdmin:
         self.config = config
         self.member = config.member
         self._timeout_s = timeout_s
-        self._trust = TrustDirectory(config.trust_directory)
 
     @classmethod
     def from_config(cls, path: str | Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> Self:
@@ -341,7 +344,7 @@ class SiloAdmin:
         elif status.boot_counter is None:
             message = f"The silo has not read its ledger yet. It waits for {status.waiting_for}"
             raise FedanswerError("unavailable", message)
-        self._trust.accept_store_loss()
+        self._open_trust_directory().accept_store_loss()
         return is_incomplete
 
     def get_log_anchors(self) -> list[LogAnchor]:
@@ -373,14 +376,14 @@ class SiloAdmin:
 
     def set_block(self, member: str, is_blocked: bool = True) -> None:
         """Stop, or resume, answering `member`. Its answers list this silo as `blocked`."""
-        roster = self._trust.read_chain(self.config.get_service_id()).current.members_by_name
-        if is_blocked and (member not in roster or member == self.member):
+        chain = self._open_trust_directory().read_chain(self.config.get_service_id())
+        if is_blocked and (member not in chain.current.members_by_name or member == self.member):
             raise UsageError("unknown_silo", f"{member=} is not another member of the roster")
         self._change_control(BLOCK_PREFIX + member, is_blocked)
 
     def add_revocation(self, revocation: Signed) -> int:
         """Store a member-signed Revocation, and return how many aggregators confirmed it."""
-        with edit_controls(self.config) as controls:
+        with edit_controls(config := resolve_directories(self.config)) as controls:
             subjects = {each.subject for each in controls.list_revocations().values()}
             subjects.add(decode_message(revocation.body, Revocation).subject)
             if sum(member == self.member for member, _ in subjects) > MAX_REVOCATIONS_PER_MEMBER:
@@ -390,15 +393,18 @@ class SiloAdmin:
                 raise FedanswerError("invalid_request", message)
             controls.revocations.add(revocation)
             controls.discard_replaced_revocations()
-        return notify_silo(self.config, self._timeout_s)
+        return notify_silo(config, self._timeout_s)
 
     def _change_control(self, name: str, is_set: bool) -> None:
-        with edit_controls(self.config) as controls:
+        with edit_controls(config := resolve_directories(self.config)) as controls:
             controls.change_control(name, is_set)
-        notify_silo(self.config, self._timeout_s)
-        if not is_set and self._trust.read_controls().is_set(name):
+        notify_silo(config, self._timeout_s)
+        if not is_set and TrustDirectory(config.trust_directory).read_controls().is_set(name):
             message = f"The silo had a later {name!r} than this command saw. Repeat it to lift that"
             raise FedanswerError("unavailable", message)
+
+    def _open_trust_directory(self) -> TrustDirectory:
+        return TrustDirectory(resolve_directories(self.config).trust_directory)
 
     def _send_command(self, command: Any, result_type: type[T], has_timeout: bool = True) -> T:
         with open_call(self.config, command, self._timeout_s if has_timeout else None) as call:

@@ -1,8 +1,12 @@
 """A command's change of the controls. It succeeds only if the silo that runs here obeys it."""
 
+import os
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.member.silo.admin import messages
@@ -22,8 +26,32 @@ def _reload_controls(config: SiloConfig, timeout_s: float) -> int:
         return call.receive_result(int)
 
 
+def resolve_directories(config: SiloConfig) -> SiloConfig:
+    """Return `config` with the directories of the pair's process that listens on `admin_socket`.
+
+    A local cluster's pair has one socket, so that silo.toml reaches the active process. The paths
+    of a silo in another mount namespace are ignored, since no silo holds a lock there.
+    """
+    if not config.peer_address:
+        return config
+    with (
+        suppress(FedanswerError, OSError),
+        open_call(config, messages.GetDirectories(), RELEASE_CHECK_TIMEOUT_S) as call,
+    ):
+        trust, data = (Path(os.fsdecode(p)) for p in call.receive_result(tuple[bytes, bytes]))
+        if is_silo_running(resolved := replace(config, trust_directory=trust, data_directory=data)):
+            return resolved
+    return config
+
+
 def _require_serving_silo(config: SiloConfig, timeout_s: float) -> None:
     """A standby on this machine takes the socket before it takes over from the serving silo."""
+    if not resolve_directories(config).trust_directory.samefile(config.trust_directory):
+        message = (
+            f"The change is stored in trust_directory={config.trust_directory}, but the process "
+            "of another one has taken over. Repeat the command"
+        )
+        raise FedanswerError("unavailable", message)
     with open_call(config, messages.GetStatus(), timeout_s) as call:
         status = call.receive_result(messages.SiloStatus)
     if status.boot_counter is None and config.peer_address:

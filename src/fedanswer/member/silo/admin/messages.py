@@ -58,6 +58,10 @@ class GetLogAnchors(Command, frozen=True):
     """list[LogAnchor]."""
 
 
+class GetDirectories(Command, frozen=True):
+    """tuple[bytes, bytes]: the absolute trust_directory and data_directory."""
+
+
 class ReloadControls(Command, frozen=True):
     """The number of linked aggregators, once the trust directory's controls are in effect."""
 
@@ -160,6 +164,7 @@ class Request(msgspec.Struct, frozen=True):
         | GetUsage
         | GetMetrics
         | GetLogAnchors
+        | GetDirectories
         | ReloadControls
         | Retract
         | Resolve

@@ -133,6 +133,9 @@ class _RequestHandler:
                 )
 
                 return self._run_on_loop(format_metrics(silo))
+            case messages.GetDirectories():
+                directories = silo.config.trust_directory, silo.config.data_directory
+                return [os.fsencode(directory.absolute()) for directory in directories]
             case messages.GetLogAnchors():
                 self._run_on_loop(self._wait_for_recovery())
                 return self._run_on_loop(silo.read_log_anchors())

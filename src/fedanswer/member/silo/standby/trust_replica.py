@@ -32,7 +32,7 @@ class TrustReplica:
     def __init__(self, config: SiloConfig) -> None:
         self._config = config
         self._trust = TrustDirectory(config.trust_directory)
-        # In a local cluster, the active process uses this directory, and has newer content.
+        # In a local cluster of 0.5.0, the active process uses this directory too.
         self._is_shared = is_silo_running(config, ignored_pid=os.getpid())
         self._values = messages.Commit()  # The latest of each field.
         self._stamps: dict[str, Stamp] = {}
