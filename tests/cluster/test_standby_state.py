@@ -8,12 +8,15 @@ from contextlib import closing, suppress
 import pytest
 
 from fedanswer import SiloAdmin
+from fedanswer.common.errors import FedanswerError
 from fedanswer.member.silo.admin.release_report import report_releases
 from fedanswer.member.silo.standby.log_files import MAX_MESSAGE_BYTES
 from fedanswer.member.silo.trust import TrustDirectory
 from tests.cluster.pairs import (
     CORPUS,
+    MEMBER,
     NODES,
+    PRIMARY_FAULTS,
     SETTINGS,
     Load,
     Network,
@@ -43,34 +46,52 @@ def proposal_files(tmp_path_factory):
     return [directory / f"proposal-{index}" for index in range(2)]
 
 
-def sign_proposal(pair, index, proposal_file):
+def sign_proposal(pair, index, proposal_file, *flags):
     (output := proposal_file.with_suffix(".signature")).unlink(missing_ok=True)
-    invoke_command("policy", "sign", proposal_file, config=pair.config_files[index], output=output)
+    options = {"config": pair.config_files[index], "output": output}
+    invoke_command("policy", "sign", proposal_file, *flags, **options)
+
+
+def list_signable_proposals(pair, index, proposal_files):
+    """Return the indexes of those that the member can sign without --supersede."""
+    indexes = []
+    for proposal_index, path in enumerate(proposal_files):
+        try:
+            sign_proposal(pair, index, path)
+            indexes.append(proposal_index)
+        except FedanswerError as error:
+            assert error.code == "already_signed"
+    return indexes
 
 
 @pytest.fixture(scope="module")
-def pair(start_module_cluster, proposal_files, tmp_path_factory):
-    """Its active process has run each command that writes a file."""
+def network():
     with closing(Network(is_recording=False)) as network:
-        pair = SeparatePair(start_module_cluster(CORPUS, gateway=True, **SETTINGS), network)
-        active, directory = pair.wait_for_sync(), tmp_path_factory.mktemp("outputs")
-        config_file = pair.config_files[active]
-        for top_k, path in enumerate(proposal_files, 4):
-            invoke_command(
-                "policy", "propose", path, chain=pair.cluster.layout.policy_file, top_k=top_k
-            )
-        sign_proposal(pair, active, proposal_files[0])
-        options = {"config": config_file, "investigator": "erin"}
-        invoke_command("silo", "issue", output=directory / "erin.toml", **options)
-        invoke_command("silo", "revoke", **options)
-        other_config_file = pair.cluster.get_silo_config_path("alder")
+        yield network
+
+
+@pytest.fixture(scope="module")
+def pair(start_module_cluster, network, proposal_files, tmp_path_factory):
+    """Its active process has run each command that writes a file."""
+    pair = SeparatePair(start_module_cluster(CORPUS, gateway=True, **SETTINGS), network)
+    active, directory = pair.wait_for_sync(), tmp_path_factory.mktemp("outputs")
+    config_file = pair.config_files[active]
+    for top_k, path in enumerate(proposal_files, 4):
         invoke_command(
-            "silo", "revoke", "--allow-unknown", config=other_config_file, investigator="eve"
+            "policy", "propose", path, chain=pair.cluster.layout.policy_file, top_k=top_k
         )
-        invoke_command("silo", "backup", directory / "backup", config=config_file)
-        TrustDirectory(pair.configs[active].trust_directory).record_store_loss()
-        send_request(pair.cluster)
-        yield pair
+    sign_proposal(pair, active, proposal_files[0])
+    options = {"config": config_file, "investigator": "erin"}
+    invoke_command("silo", "issue", output=directory / "erin.toml", **options)
+    invoke_command("silo", "revoke", **options)
+    other_config_file = pair.cluster.get_silo_config_path("alder")
+    invoke_command(
+        "silo", "revoke", "--allow-unknown", config=other_config_file, investigator="eve"
+    )
+    invoke_command("silo", "backup", directory / "backup", config=config_file)
+    TrustDirectory(pair.configs[active].trust_directory).record_store_loss()
+    send_request(pair.cluster)
+    return pair
 
 
 @pytest.fixture(scope="module")
@@ -113,22 +134,104 @@ def test_member_signs_no_second_proposal_on_either_machine(pair, proposal_files)
             sign_proposal(pair, index, proposal_files[1])
 
 
+@pytest.fixture
+def unsigned_pair(pair, proposal_files):
+    """The pair without a vote. A running standby would restore the deleted record."""
+    paths = [config.trust_directory / "approval-3.json" for config in pair.configs]
+    active = pair.wait_for_sync()
+    assert paths[active].exists()
+    pair.cluster.stop_node(NODES[1 - active].name)
+    for path in paths:
+        path.unlink()
+    pair.start_process(1 - active)
+    assert pair.wait_for_sync() == active
+    yield pair
+    sign_proposal(pair, pair.wait_for_sync(), proposal_files[0], "--supersede")
+
+
+def test_split_pair_signs_only_on_the_active_machine(unsigned_pair, proposal_files):
+    standby = 1 - (active := (pair := unsigned_pair).wait_for_sync())
+    pair.start_fault(standby, "partition")
+    try:
+        with expect_error("unavailable"):
+            sign_proposal(pair, standby, proposal_files[0])
+        sign_proposal(pair, active, proposal_files[1])
+    finally:
+        pair.end_fault(standby, "partition")
+    for index in (standby, active):
+        assert list_signable_proposals(pair, index, proposal_files) == [1]
+
+
+def test_vote_without_the_stores_reaches_both_machines(unsigned_pair, network, proposal_files):
+    standby = 1 - (active := (pair := unsigned_pair).wait_for_sync())
+    network.cut_links |= {node.name for node in NODES}
+    try:
+        pair.cluster.kill_node(NODES[active].name)
+        pair.start_process(active)
+        wait_until(lambda: pair.get_role(active))
+        sign_proposal(pair, standby, proposal_files[1])
+        assert list_signable_proposals(pair, active, proposal_files) == [1]
+    finally:
+        network.cut_links.clear()
+
+
+def test_usage_is_equal_after_a_switch_over_to_a_fenced_machine(pair):
+    standby = 1 - (active := pair.wait_for_sync())
+    wait_until(lambda: MEMBER in ask_question(pair.cluster).contributed)
+    pair.start_fault(active, "pause")
+    wait_until(lambda: pair.get_role(standby) == "active")
+    pair.end_fault(active, "pause")
+    expected_usage = get_usage(pair)
+    pair.start_fault(standby, "switch_over")
+    assert get_usage(pair) == expected_usage
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_takeover_after_damage_to_the_standby_changes_nothing(pair, load, seed):
-    generator, standby = random.Random(seed), 1 - (active := pair.wait_for_sync())
-    config, is_stopped, fault = pair.configs[standby], seed == 1, ("switch_over", "kill")[seed % 2]
-    directories = {"trust": config.trust_directory, "data": config.data_directory}
+    generator, standby = random.Random(seed), 1 - pair.wait_for_sync()
+    is_stopped, fault = seed == 1, ("switch_over", "kill")[seed % 2]
     with load.run_in_background():
         load.wait_for_progress()
         if is_stopped:
             pair.cluster.stop_node(NODES[standby].name)
-        for name, content in read_machine(config).items():
-            prefix, _, relative_path = name.partition("/")
-            if content and generator.random() < 0.7:
-                damage_file(directories[prefix] / relative_path, generator)
+        damage_standby(pair.configs[standby], generator)
         pair.start_process(standby)
         load.wait_for_progress()
     wait_until(lambda: not pair.list_unreplicated_files(), timeout_s=60)
+    check_takeover(pair, fault)
+    load.check_record()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_takeover_after_random_faults_and_votes_changes_nothing(pair, load, proposal_files, seed):
+    generator, standby = random.Random(seed), 1 - (active := pair.wait_for_sync())
+    index = (active, standby)[seed % 2]
+    faults = PRIMARY_FAULTS if index == active else ("kill", "pause", "partition", "lost_disk")
+    fault = "damage" if generator.random() < 0.25 else generator.choice(faults)
+    with load.run_in_background():
+        load.wait_for_progress()
+        send_request(pair.cluster)
+        if index == standby and fault != "damage":
+            pair.start_fault(index, fault)
+        vote = generator.randrange(len(proposal_files))
+        sign_proposal(pair, active, proposal_files[vote], "--supersede")
+        if fault == "damage":
+            (damage_active if index == active else damage_standby)(pair.configs[index], generator)
+        elif index == active:
+            pair.start_fault(index, fault)
+            wait_until(lambda: pair.get_role(standby) == "active")
+        pair.end_fault(index, fault)
+        load.wait_for_progress()
+    # The active process keeps its own damaged logs until it is the standby.
+    prefix = "trust/" if (index, fault) == (active, "damage") else ""
+    wait_until(lambda: not any(n.startswith(prefix) for n in pair.list_unreplicated_files()), 60)
+    check_takeover(pair, generator.choice(["switch_over", "kill"]))
+    assert list_signable_proposals(pair, pair.wait_for_sync(), proposal_files) == [vote]
+    load.check_record()
+
+
+def check_takeover(pair, fault):
+    standby = 1 - (active := pair.wait_for_sync())
     expected, expected_usage = observe_member(pair), get_usage(pair)
     pair.start_fault(active, fault)
     wait_until(lambda: pair.get_role(standby) == "active")
@@ -137,22 +240,32 @@ def test_takeover_after_damage_to_the_standby_changes_nothing(pair, load, seed):
     usage = get_usage(pair)
     assert all(usage[name] >= count for name, count in expected_usage.items())
     assert usage == expected_usage or fault == "kill"
-    load.check_record()
 
 
 def test_takeovers_after_damage_to_the_active_machine_change_nothing(pair, load):
     wait_until(lambda: not pair.list_unreplicated_files(), timeout_s=60)
     generator, expected, active = random.Random(0), observe_member(pair), pair.wait_for_sync()
-    config = pair.configs[active]
+    damage_active(pair.configs[active], generator)
+    for _ in range(2):
+        pair.start_fault(pair.wait_for_sync(), "switch_over")
+        assert observe_member(pair) == expected
+
+
+def damage_standby(config, generator):
+    directories = {"trust": config.trust_directory, "data": config.data_directory}
+    for name, content in read_machine(config).items():
+        prefix, _, relative_path = name.partition("/")
+        if content and generator.random() < 0.7:
+            damage_file(directories[prefix] / relative_path, generator)
+
+
+def damage_active(config, generator):
     for directory in (config.release_log_directory, config.thread_directory):
         for path in sorted(directory.glob("*.records")):
             damage_file(path, generator)
     for pattern in ("approval-*", "issued/*"):
         for path in config.trust_directory.glob(pattern):
             DAMAGES["truncated"](path)
-    for _ in range(2):
-        pair.start_fault(pair.wait_for_sync(), "switch_over")
-        assert observe_member(pair) == expected
 
 
 def damage_file(path, generator):

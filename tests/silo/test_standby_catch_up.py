@@ -13,6 +13,7 @@ from unittest import mock
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fedanswer.common.config import write_file
 from fedanswer.common.errors import FedanswerError
@@ -24,10 +25,12 @@ from fedanswer.member.silo.config import Disclosures
 from fedanswer.member.silo.controls import PAUSE, Controls
 from fedanswer.member.silo.ledger.controls import merge_controls
 from fedanswer.member.silo.ledger.entries import LedgerState
+from fedanswer.member.silo.ledger.tickets import create_owner_ticket
 from fedanswer.member.silo.locks import ServingLock
 from fedanswer.member.silo.record_log import RecordLog, list_log_files, locate_records
-from fedanswer.member.silo.standby import file_stamps, messages
+from fedanswer.member.silo.standby import client, file_stamps, messages
 from fedanswer.member.silo.standby import sender as sender_module
+from fedanswer.member.silo.standby.pair import Pair
 from fedanswer.member.silo.standby.replica import Replica
 from fedanswer.member.silo.standby.sender import Sender, Upload
 from fedanswer.member.silo.standby.ticket_file import get_ticket_path
@@ -144,14 +147,35 @@ def test_record_is_never_written_after_a_hole(configs):
         replica.check_files()
 
 
-@pytest.mark.xfail(strict=True, reason="A running standby does not read its logs again")
-def test_log_that_the_disk_alters_without_a_write_is_noticed(configs, monkeypatch):
+@pytest.mark.parametrize("seed", range(10))
+def test_log_that_the_disk_alters_without_a_write_is_repaired(configs, monkeypatch, seed):
     monkeypatch.setattr(file_stamps, "read_stamp", lambda _: (1, 1, 1))
-    replica, name = Replica(configs[1]), "releases/1.records"
-    replica.write_records(messages.WriteRecords(name, [(0, b"first")]))
-    (path := configs[1].data_directory / name).write_bytes(path.read_bytes().upper())
-    with expect_error("storage_failed"):
-        replica.check_files()
+    monkeypatch.setattr(sender_module, "MAX_MESSAGE_BYTES", 100)
+    generator = random.Random(seed)
+    payloads = [generator.randbytes(50) + b"." for _ in range(6)]
+    write_log_file(configs[0].thread_directory, payloads)
+    sender, _ = open_session(configs)
+    with closing(RecordLog(configs[0].release_log_directory)) as log:
+        log.replicate_records = sender.send_records
+        log.append_records(payloads)
+        for path in configs[1].data_directory.rglob("*.records"):
+            content = bytearray(path.read_bytes())
+            content[generator.randrange(len(content))] ^= 1
+            path.write_bytes(content)
+        for _ in range(8):  # Each file has four ranges.
+            sender.scrub_log_range()
+    assert read_logs(configs[1]) == read_logs(configs[0])
+
+
+def test_scrub_keeps_the_standbys_record_and_sends_a_damaged_file_once(configs):
+    path = write_log_file(configs[0].release_log_directory, [b"first", bytes(range(256)) * 40])
+    sender, channel = open_session(configs)
+    expected, channel.sent_bytes = read_logs(configs[1]), 0
+    path.write_bytes(path.read_bytes().replace(b"first", b"FIRST"))
+    for _ in range(5):
+        sender.scrub_log_range()
+    assert read_logs(configs[1]) == expected
+    assert 10_000 < channel.sent_bytes < 20_000
 
 
 @pytest.mark.parametrize("link_version", [7, 8])
@@ -365,3 +389,39 @@ def test_standby_that_copies_the_controls_at_any_moment_takes_over_with_the_ledg
         active.is_paused,
         active.blocked_members,
     )
+
+
+def test_switch_over_waits_for_an_index_that_takes_hours(configs, monkeypatch):
+    now_s, report_wait = 0, mock.Mock()
+    config = replace(configs[0], replication_address="source", peer_address="target")
+    roles = {"source": "active", "target": "passive"}
+
+    def advance_time(_):
+        nonlocal now_s
+        now_s += 60
+
+    def call_process(_, address, request, *__):
+        problem = messages.PREPARING_PROBLEM if now_s < 7200 else ""
+        if isinstance(request, messages.GetPairStatus):
+            return messages.PairStatus(roles[address], problem)
+        assert not problem
+        roles.update(source="passive", target="active")
+        return ""
+
+    monkeypatch.setattr(client, "time", mock.Mock(monotonic=lambda: now_s, sleep=advance_time))
+    monkeypatch.setattr(client, "_call_process", call_process)
+    assert client.switch_over(config, report_wait=report_wait) == "target"
+    report_wait.assert_called_once()
+
+
+def test_former_active_process_discards_the_counts_that_its_peer_lacks(configs):
+    directories = [each.ledger_directory / "accounts" / "1" for each in configs]
+    write_log_file(directories[0], [b"confirmed"])
+    write_log_file(directories[1], [b"superseded"])
+    expected, pair = read_logs(configs[0]), mock.MagicMock(_config=configs[1], _session=None)
+    pair._ticket, pair._is_forced = create_owner_ticket(b"1"), False
+    with pytest.raises(ConnectionError):
+        channel = mock.Mock(**{"receive_message.side_effect": ConnectionError})
+        Pair._serve_session(pair, channel, messages.OpenSession(b"2", b""))
+    open_session(configs)
+    assert read_logs(configs[0]) == read_logs(configs[1]) == expected

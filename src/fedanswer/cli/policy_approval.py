@@ -6,7 +6,7 @@ from typing import Annotated
 from typer import Argument, Option
 
 from fedanswer.cli.silo.options import ConfigPath
-from fedanswer.common.config import read_config, read_json, write_json
+from fedanswer.common.config import read_config, read_json
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.members import decrypt_approval_share
 from fedanswer.common.errors import FedanswerError, UsageError
@@ -17,9 +17,11 @@ from fedanswer.member.governance.ballots import fetch_ballots, publish_ballot
 from fedanswer.member.governance.display import describe_proposal
 from fedanswer.member.governance.files import write_public_file
 from fedanswer.member.governance.proposals import review_proposal
+from fedanswer.member.silo.admin.control_changes import resolve_directories
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.membership import find_own_member
-from fedanswer.member.silo.standby.client import flush_pair_state
+from fedanswer.member.silo.standby.approvals import record_approval
+from fedanswer.member.silo.standby.messages import StoreApproval
 from fedanswer.member.silo.trust import TrustDirectory
 from fedanswer.member.spreadsheets import escape_for_terminal
 
@@ -38,16 +40,7 @@ def _create_approval(
     find_own_member(chain.current if chain.version else policy, config.member, keys)
     share = decrypt_approval_share(policy, config.member, keys)
     approval = Approval(config.member, keys.sign_bytes("policy", proposal.digest), share)
-    flush_pair_state(config)  # The other machine may have signed.
-    record_path = config.trust_directory / f"approval-{policy.version}.json"
-    if not supersede and record_path.exists() and read_json(record_path, Approval) != approval:
-        raise FedanswerError(
-            "already_signed",
-            f"You signed another proposal for version={policy.version}, and two could split the "
-            "consortium; pass --supersede only if the other cannot reach its threshold",
-        )
-    write_json(record_path, approval)
-    flush_pair_state(config)
+    record_approval(config, StoreApproval(policy.version, approval, supersede))
     print(describe_proposal(proposal, policy, chain))
     return approval
 
@@ -66,7 +59,7 @@ def sign_proposal(
 ) -> None:
     """As a member, check a proposal against your own copy of the chain, and sign it."""
     proposal = read_json(proposal_file, Proposal)
-    config = read_config(config_file, SiloConfig)
+    config = resolve_directories(read_config(config_file, SiloConfig))
     if proposal.is_genesis and not config.service_id:
         chain = PolicyChain(proposal.digest.hex())
     else:
@@ -76,7 +69,7 @@ def sign_proposal(
 
 def list_pending_proposals(config_file: ConfigPath) -> None:
     """As a member, print what each proposal at the coordinators would change."""
-    config = read_config(config_file, SiloConfig)
+    config = resolve_directories(read_config(config_file, SiloConfig))
     chain = _update_chain(config)
     ballots = fetch_ballots(config.coordinators, config.https_proxy)
     print(f"Policy {chain.version} is in force. Pending proposals: {len(ballots)}")
@@ -96,7 +89,7 @@ def approve_proposal(
     supersede: SupersedeFlag = False,
 ) -> None:
     """As a member, sign a pending proposal. It applies when enough members have."""
-    config = read_config(config_file, SiloConfig)
+    config = resolve_directories(read_config(config_file, SiloConfig))
     pending = fetch_ballots(config.coordinators, config.https_proxy)
     chain = _update_chain(config)
     if digest in [each.hex() for each in chain.digests]:

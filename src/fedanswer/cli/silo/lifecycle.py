@@ -199,4 +199,8 @@ def switch_to_standby(
     """Make the standby active, and the active silo the standby."""
     from fedanswer.member.silo.standby.client import switch_over
 
-    print(f"The silo at {switch_over(read_config(config, SiloConfig), is_forced)} is active.")
+    def report_wait() -> None:
+        typer.echo("Waiting for the standby's index. The active silo still serves.", err=True)
+
+    address = switch_over(read_config(config, SiloConfig), is_forced, report_wait)
+    print(f"The silo at {address} is active.")

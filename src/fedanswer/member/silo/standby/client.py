@@ -1,7 +1,7 @@
 """Ask the processes of a pair for their roles, and change those."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from typing import Any
 
@@ -15,8 +15,13 @@ from fedanswer.member.silo.standby.channel import Channel
 PROBE_TIMEOUT_S = 1.0
 STORE_PROBE_TIMEOUT_S = 2.0
 FLUSH_TIMEOUT_S = 25.0  # It covers a failed transfer, and the ticket's revocation.
+APPROVAL_TIMEOUT_S = 10.0
 SWITCH_TIMEOUT_S = 300.0
 POLL_INTERVAL_S = 0.05
+PREPARATION_POLL_INTERVAL_S = 0.25
+MAX_UNREPORTED_POLLS = 8
+
+_PREPARING_REFUSAL = f"The standby {messages.PREPARING_PROBLEM}"
 
 
 def _call_process(
@@ -46,9 +51,23 @@ def flush_pair_state(config: SiloConfig) -> None:
     """Return once both trust directories have each other's files, if the standby is in sync."""
     for address in filter(None, (config.replication_address, config.peer_address)):
         if _is_active(config, address):
-            with suppress(FedanswerError):  # The next session copies them.
-                _call_process(config, address, messages.FlushState(), None, FLUSH_TIMEOUT_S)
+            flush_active_process(config, address)  # If it fails, the next session copies them.
             return
+
+
+def flush_active_process(config: SiloConfig, address: str) -> bool:
+    """Return the result of FlushState, or False if no process responds at `address`."""
+    with suppress(FedanswerError):
+        return bool(_call_process(config, address, messages.FlushState(), bool, FLUSH_TIMEOUT_S))
+    return False
+
+
+def send_approval(config: SiloConfig, request: messages.StoreApproval) -> bool | None:
+    """Return the peer's result, or None if it does not respond or is of link version 7."""
+    address = config.peer_address or ""
+    with suppress(FedanswerError):
+        return bool(_call_process(config, address, request, bool, APPROVAL_TIMEOUT_S))
+    return None
 
 
 def describe_rule_difference(statuses: Iterable[messages.PairStatus | None]) -> str:
@@ -91,10 +110,13 @@ def get_pair_addresses(config: SiloConfig) -> tuple[str, str]:
     return config.replication_address, config.peer_address
 
 
-def switch_over(config: SiloConfig, is_forced: bool = False) -> str:
+def switch_over(
+    config: SiloConfig, is_forced: bool = False, report_wait: Callable[[], None] = lambda: None
+) -> str:
     """Return the address of the process that has become active.
 
-    If `is_forced`, this machine's process takes over even if it is out of sync.
+    If `is_forced`, this machine's process takes over even if it is out of sync. Otherwise this
+    waits for as long as the standby builds an index, and calls `report_wait` once.
     """
     target, source = get_pair_addresses(config)
     if is_forced:
@@ -102,8 +124,11 @@ def switch_over(config: SiloConfig, is_forced: bool = False) -> str:
     else:
         if _is_active(config, target):
             source, target = target, source
-        _wait_for_preparation(config, source, target)
-        refusal = _call_process(config, source, messages.SwitchOver(), str, FLUSH_TIMEOUT_S)
+        poll_count = 0
+        while (refusal := _request_switch_over(config, source, target)) == _PREPARING_REFUSAL:
+            time.sleep(PREPARATION_POLL_INTERVAL_S)
+            if (poll_count := poll_count + 1) == MAX_UNREPORTED_POLLS:
+                report_wait()
     if refusal:
         raise FedanswerError("out_of_sync", refusal)
     deadline_s = time.monotonic() + SWITCH_TIMEOUT_S
@@ -115,15 +140,12 @@ def switch_over(config: SiloConfig, is_forced: bool = False) -> str:
     return target
 
 
-def _wait_for_preparation(config: SiloConfig, source: str, target: str) -> None:
-    """Raise if the standby could not serve, which an active process of link version 7 ignores."""
-    deadline_s = time.monotonic() + SWITCH_TIMEOUT_S
-    while status := fetch_pair_status(config, target):
-        if not status.problem or not _is_active(config, source):
-            return
-        if status.problem != messages.PREPARING_PROBLEM or time.monotonic() > deadline_s:
-            raise FedanswerError("out_of_sync", f"The standby {status.problem}")
-        time.sleep(POLL_INTERVAL_S)
+def _request_switch_over(config: SiloConfig, source: str, target: str) -> str:
+    """Return the refusal, if any. An active process of link version 7 ignores a problem."""
+    status = fetch_pair_status(config, target)
+    if status and status.problem and _is_active(config, source):
+        return f"The standby {status.problem}"
+    return str(_call_process(config, source, messages.SwitchOver(), str, FLUSH_TIMEOUT_S))
 
 
 def _is_active(config: SiloConfig, address: str) -> bool:

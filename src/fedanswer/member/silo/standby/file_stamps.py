@@ -1,9 +1,10 @@
 """Detects changes of files without reading them, and caches their digests."""
 
+import os
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
 
@@ -38,6 +39,14 @@ def _read_digest(path: Path, _stamp: Stamp, _period: float) -> bytes:
 
 def compute_file_digest(path: Path) -> bytes:
     return _read_digest(path, read_stamp(path), time.monotonic() // DIGEST_LIFETIME_S)
+
+
+def compute_range_digest(path: Path, start: int, end: int) -> bytes:
+    """Read the disk, and not the page cache. A missing file counts as empty."""
+    with suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
+        os.posix_fadvise(file.fileno(), start, end - start, os.POSIX_FADV_DONTNEED)
+        return compute_content_digest(os.pread(file.fileno(), end - start, start))
+    return compute_content_digest(b"")
 
 
 class FileStamps:

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedanswer.common.protocol.policy import SignedPolicy
+from fedanswer.common.protocol.proposals import Approval
 from fedanswer.common.protocol.saved_ranges import KnownRanges
 from fedanswer.common.replication.streams import RecordKey
 from fedanswer.member.silo.controls import Controls
@@ -70,7 +71,19 @@ class ProbeStores(_Message, frozen=True):
 
 
 class FlushState(_Message, frozen=True):
-    """None, once an active process has exchanged its trust files with a connected standby."""
+    """Whether the process is active, and its standby has its trust files or cannot take over."""
+
+
+class StoreApproval(_Message, frozen=True):
+    """Whether it is durable. It replaces another approval of `version` only if `is_superseding`."""
+
+    version: int
+    approval: Approval
+    is_superseding: bool
+
+    @property
+    def file_name(self) -> str:
+        return f"approval-{self.version}.json"
 
 
 class ReadDocuments(_Message, frozen=True):
@@ -141,6 +154,14 @@ class ReadRecords(_Message, frozen=True):
     offset: int
 
 
+class DigestRange(_Message, frozen=True):
+    """The digest of the bytes from `start` to `end`, as the disk returns them."""
+
+    path: LogPath
+    start: int
+    end: int
+
+
 class WriteChunk(_Message, frozen=True):
     """None. A file's chunks are consecutive, and the next Commit publishes it.
 
@@ -184,6 +205,7 @@ Opening = (
     | ForceTakeover
     | ProbeStores
     | FlushState
+    | StoreApproval
     | ReadDocuments
     | OpenSession
     | OpenTransfer
@@ -191,6 +213,7 @@ Opening = (
 Transfer = (
     WriteRecords
     | ReadRecords
+    | DigestRange
     | WriteChunk
     | Commit
     | ReviewStandby

@@ -23,6 +23,7 @@ from fedanswer.member.silo.ledger.tickets import (
     is_void_ticket,
 )
 from fedanswer.member.silo.standby import messages
+from fedanswer.member.silo.standby.approvals import store_approval
 from fedanswer.member.silo.standby.channel import Channel
 from fedanswer.member.silo.standby.client import (
     STORE_PROBE_TIMEOUT_S,
@@ -33,7 +34,7 @@ from fedanswer.member.silo.standby.client import (
 from fedanswer.member.silo.standby.loaded_segments import LoadedSegments
 from fedanswer.member.silo.standby.missing_documents import send_documents
 from fedanswer.member.silo.standby.readiness import Readiness
-from fedanswer.member.silo.standby.replica import Replica
+from fedanswer.member.silo.standby.replica import Replica, remove_account_logs
 from fedanswer.member.silo.standby.ticket_file import read_ticket, write_ticket
 
 # Well above the primary's REPLY_TIMEOUT_S, so that in a partition it revokes the ticket first.
@@ -50,7 +51,7 @@ class ActiveBoot(NamedTuple):
 
     is_recovered: Callable[[], bool]
     get_problem: Callable[[], str]
-    flush_state: Callable[[], None]
+    flush_state: Callable[[], bool]
     end_boot: Callable[[], object]
 
 
@@ -264,8 +265,9 @@ class Pair:
             case messages.ProbeStores():
                 channel.send_message(self._can_reach_stores(opening.needs_aggregator))
             case messages.FlushState():
-                self._flush_state()
-                channel.send_message(None)
+                channel.send_message(self._flush_state())
+            case messages.StoreApproval():
+                channel.send_message(store_approval(self._config, opening))
             case messages.ReadDocuments():
                 send_documents(self._config, channel, opening)
             case messages.OpenSession():
@@ -273,9 +275,8 @@ class Pair:
             case messages.OpenTransfer():
                 self._serve_transfers(channel, opening.session_id)
 
-    def _flush_state(self) -> None:
-        if boot := self.boot:
-            boot.flush_state()
+    def _flush_state(self) -> bool:
+        return bool((boot := self.boot) and boot.is_recovered() and boot.flush_state())
 
     def _switch_over(self) -> str:
         self._flush_state()
@@ -306,6 +307,8 @@ class Pair:
         if not is_accepted:
             return channel.send_message(False)
         try:
+            if is_owner_ticket(self._ticket):
+                remove_account_logs(self._config)
             self._store_ticket(create_void_ticket(opening.stream))
             channel.send_message(True)
             while True:

@@ -14,10 +14,18 @@ from fedanswer.common.config import (
 )
 from fedanswer.common.errors import ProtocolError
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.ledger.account_log import list_old_days, remove_old_days
+from fedanswer.member.silo.ledger.account_log import (
+    ACCOUNT_DIRECTORY_NAME,
+    list_old_days,
+    remove_old_days,
+)
 from fedanswer.member.silo.ledger.files import SEGMENT_SUFFIX, LedgerReader
 from fedanswer.member.silo.standby import messages
-from fedanswer.member.silo.standby.file_stamps import FileStamps, compute_file_digest
+from fedanswer.member.silo.standby.file_stamps import (
+    FileStamps,
+    compute_file_digest,
+    compute_range_digest,
+)
 from fedanswer.member.silo.standby.loaded_segments import LoadedSegments
 from fedanswer.member.silo.standby.log_files import (
     list_log_sizes,
@@ -37,6 +45,14 @@ CHECK_INTERVAL_S = 0.5
 
 def remove_staged_files(config: SiloConfig) -> None:
     shutil.rmtree(config.data_directory / STAGING_DIRECTORY_NAME, ignore_errors=True)
+
+
+def remove_account_logs(config: SiloConfig) -> None:
+    """A superseded boot's last counts would change the usage at the next takeover.
+
+    The active process sends the logs that its own budgets include.
+    """
+    shutil.rmtree(config.ledger_directory / ACCOUNT_DIRECTORY_NAME, ignore_errors=True)
 
 
 class Replica:
@@ -106,6 +122,8 @@ class Replica:
                 self.write_records(transfer)
             case messages.ReadRecords(path, offset):
                 return next(read_record_groups(directory / path, offset), [])
+            case messages.DigestRange(path, start, end):
+                return compute_range_digest(directory / path, start, end)
             case messages.WriteChunk():
                 self._write_chunk(transfer)
             case messages.Commit():

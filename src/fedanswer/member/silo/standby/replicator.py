@@ -76,10 +76,9 @@ class Replicator:
         """Whether the session has failed, and the ticket of a ready standby may still hold."""
         return self._is_granted and not (self._sender or self._standby_problem)
 
-    def flush_state(self) -> None:
-        """Block until a standby with a ticket has the current state, and has been reviewed."""
-        if self._is_granted:
-            self._wait_for_copy(needs_review=True)
+    def flush_state(self) -> bool:
+        """Return whether the standby has the current state and a review, or cannot take over."""
+        return not self._is_granted or self._wait_for_copy(needs_review=True)
 
     def add_log(self, log: RecordLog) -> None:
         """Call this before the first append to `log`, and never append on the event loop."""
@@ -187,6 +186,7 @@ class Replicator:
                 self._changed.notify_all()
             if is_review_due:
                 sender.copy_ledger_segments()
+                sender.scrub_log_range()
             sender.copy_upload_chunk()
             with self._changed:
                 self._changed.notify_all()

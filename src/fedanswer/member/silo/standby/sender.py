@@ -10,7 +10,7 @@ from pathlib import Path
 
 from fedanswer.common.config import write_file
 from fedanswer.common.errors import FedanswerError
-from fedanswer.common.logs import log_error
+from fedanswer.common.logs import log_error, log_event
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.replication.streams import RecordKey
 from fedanswer.member.silo.config import SiloConfig
@@ -18,7 +18,11 @@ from fedanswer.member.silo.ledger.files import SEGMENT_SUFFIX
 from fedanswer.member.silo.record_log import LocatedRecord, locate_records
 from fedanswer.member.silo.standby import messages
 from fedanswer.member.silo.standby.channel import Channel
-from fedanswer.member.silo.standby.file_stamps import compute_content_digest, compute_file_digest
+from fedanswer.member.silo.standby.file_stamps import (
+    compute_content_digest,
+    compute_file_digest,
+    compute_range_digest,
+)
 from fedanswer.member.silo.standby.log_files import (
     MAX_MESSAGE_BYTES,
     get_record_end,
@@ -81,7 +85,10 @@ class Sender:
         self._session_id = secrets.token_bytes(16)
         self.disconnected = threading.Event()
         self._log_lock = threading.Lock()
-        self._live_logs: set[str] = set()  # The files whose every record `send_records` has seen.
+        # The acknowledged size of each file whose every record `send_records` has seen.
+        self._live_logs: dict[str, int] = {}
+        self._unscrubbed_ranges: list[messages.DigestRange] = []
+        self._scrubbed_differences: dict[tuple[str, int], tuple[bytes, bytes]] = {}
         self._inventory = messages.Inventory({}, {})
         self._document_names: set[str] = set()
         self._store_version: object = None
@@ -115,9 +122,10 @@ class Sender:
         """Skip a file that began before this session, which `copy_logs` sends without a gap."""
         name = self._get_name(path)
         if not records[0][0]:
-            self._live_logs.add(name)
+            self._live_logs[name] = 0
         if name in self._live_logs:
             self._call_on_log_channel(messages.WriteRecords(name, records))
+            self._live_logs[name] = get_record_end(records[-1])
 
     def copy_inventory(self) -> None:
         self._transfer.connection.settimeout(INVENTORY_TIMEOUT_S)
@@ -129,7 +137,7 @@ class Sender:
         """Give both disks each other's records. Every log must have started a new file first."""
         sizes, peer_sizes = list_log_sizes(self._config), self._inventory.log_sizes
         names = sizes.keys() | peer_sizes.keys()
-        for name in sorted(names - list_archived_names(self._config, names) - self._live_logs):
+        for name in sorted(names - list_archived_names(self._config, names) - set(self._live_logs)):
             path = self._config.data_directory / name
             size, peer_size = sizes.get(name, 0), peer_sizes.get(name, 0)
             equal_size = self._measure_equal_prefix(path, size, peer_size)
@@ -154,6 +162,35 @@ class Sender:
         names = sorted({name for name, _ in digests.items() ^ peer_digests.items()})
         problems = [self._exchange_trust_file(name, peer_digests.get(name)) for name in names]
         return next(filter(None, (review.problem, *problems)), "")
+
+    def scrub_log_range(self) -> None:
+        """Compare the next range of the logs, and send its records again if the copies differ.
+
+        A disk can alter a file without changing its stamp. A difference that sending has not
+        changed is damage of this machine's copy.
+        """
+        if not self.has_digests:
+            return None
+        try:
+            if not (request := self._pop_unscrubbed_range()):
+                return None
+            path, key = self._config.data_directory / request.path, (request.path, request.start)
+            digest = compute_range_digest(path, request.start, request.end)
+        except OSError as error:  # The standby needs its ticket most if this disk fails.
+            return log_error("log_scrub_failed", error)
+        peer_digest = self._transfer.call_peer(request, bytes)
+        previous_digests = self._scrubbed_differences.pop(key, None)
+        if digest != peer_digest:
+            self._scrubbed_differences[key] = digest, peer_digest
+            if previous_digests != (digest, peer_digest):
+                log_event("log_copies_differ", file=request.path, offset=request.start)
+                groups = []
+                with suppress(OSError):
+                    groups = list(read_record_groups(path, request.start))
+                for records in groups:
+                    if records[0][0] < request.end:
+                        self._transfer.call_peer(messages.WriteRecords(request.path, records))
+        return None
 
     def copy_ledger_segments(self) -> None:
         """They spare a takeover their download."""
@@ -207,6 +244,16 @@ class Sender:
     @property
     def has_digests(self) -> bool:
         return self._inventory.link_version >= messages.DIGEST_LINK_VERSION
+
+    def _pop_unscrubbed_range(self) -> messages.DigestRange | None:
+        if not self._unscrubbed_ranges:
+            for name, size in list_log_sizes(self._config).items():
+                size = self._live_logs.get(name, size)
+                self._unscrubbed_ranges += (
+                    messages.DigestRange(name, start, min(start + MAX_MESSAGE_BYTES, size))
+                    for start in range(0, size, MAX_MESSAGE_BYTES)
+                )
+        return self._unscrubbed_ranges.pop() if self._unscrubbed_ranges else None
 
     def _read_trust_values(self) -> dict[str, object]:
         """Return fields of a Commit, except those whose file is damaged or unreadable."""
