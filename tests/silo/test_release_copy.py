@@ -4,6 +4,7 @@ import asyncio
 import math
 import shutil
 import threading
+import time
 from contextlib import ExitStack, closing
 from types import SimpleNamespace
 from unittest import mock
@@ -13,14 +14,17 @@ import pytest
 from fedanswer import Client, Part, Query, SiloAdmin, Subject
 from fedanswer.common.crypto.keys import PrivateKeys
 from fedanswer.common.crypto.symmetric import RecordCipher
+from fedanswer.common.protocol.answer import Outcome
 from fedanswer.member.silo import process
 from fedanswer.member.silo.record_log import list_log_files
 from fedanswer.member.silo.release.log import read_releases
-from fedanswer.member.silo.release_chain import ChainedLog, create_empty_anchor
+from fedanswer.member.silo.release_chain import ChainedLog
 from fedanswer.member.silo.standby import copied_log, copy_directory
 from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.silo.standby.copy_directory import CopyDirectory, PartWriter
+from tests.index.support import open_collection
 from tests.silo.test_release_chain import encode_record, write_log
+from tests.silo.test_releasing import HIT, NOW_S, Harness
 from tests.support import expect_error, run_command, wait_until
 
 ACCOUNTS = [f"55012-8817{number}" for number in range(6)]
@@ -226,33 +230,75 @@ def test_lost_files_are_restored_and_archived_ones_are_not(tmp_path, open_log, c
     assert list_log_files(directory) == [truncated, lost]
 
 
-def test_release_that_a_failed_copy_lacks_is_anchored_without_the_upkeep():
-    log, ledger = mock.Mock(handle_uncopied_record=None), mock.AsyncMock()
-    log.get_anchors.return_value = {create_empty_anchor(name) for name in ("1", "2")}
+@pytest.mark.parametrize("fault", ["failed", "hung"])
+async def test_release_that_a_failed_copy_lacks_follows_its_anchor(
+    tmp_path, copy, monkeypatch, fault
+):
+    stored_anchors, has_stores, is_ended = [], asyncio.Event(), threading.Event()
 
-    async def report_record():
-        silo = SimpleNamespace(release_log=log, ledger=ledger)
-        task = asyncio.create_task(process._anchor_uncopied_releases(silo))
+    async def append_entries(entries):
+        await has_stores.wait()
+        stored_anchors.extend(entries)
+
+    def fail_copy(*_):
+        if fault == "hung":
+            is_ended.wait()
+        raise OSError
+
+    monkeypatch.setattr(time, "time", lambda: NOW_S)
+    monkeypatch.setattr(PartWriter, "copy_records", fail_copy)
+    with (
+        open_collection(tmp_path / "documents") as collection,
+        closing(CopiedLog(tmp_path / "log", copy)) as log,
+        ExitStack() as stack,
+    ):
+        stack.callback(is_ended.set)
+        log.start_copying()
+        wait_until(lambda: log._reconciler._scrub_at_s > 0)  # Its first step finds no file.
+        harness, ledger = Harness(collection, log, log.directory), mock.Mock()
+        ledger.append_entries = append_entries
+        silo = SimpleNamespace(release_log=log, ledger=ledger, releaser=harness.releaser)
+        stack.callback(asyncio.create_task(process._anchor_uncopied_releases(silo)).cancel)
         await asyncio.sleep(0)
-        log.handle_uncopied_record()
-        for _ in range(5):
-            await asyncio.sleep(0)
-        task.cancel()
-
-    asyncio.run(report_record())
-    ledger.append_entries.assert_awaited_once_with([create_empty_anchor("2")])
-
-
-@pytest.mark.xfail(strict=True, reason="A release does not wait for the anchor of a failed copy")
-def test_loss_of_the_disk_before_that_anchor_is_reported(tmp_path, open_log, copy, monkeypatch):
-    log = open_log()
-    log.append_records([encode_record(1)])
-    wait_until(lambda: count_copied(copy) == 1)
-    stored_anchors = log.get_anchors()
-    monkeypatch.setattr(PartWriter, "copy_records", mock.Mock(side_effect=OSError))
-    log.append_records([encode_record(2)])
-    with expect_error("corrupt_release_log", "unverified_release_log"):
+        pending = harness.ask(HIT)
+        await asyncio.to_thread(wait_until, lambda: pending.done() or harness.sent_kinds[1:])
+        assert not pending.done()
+        has_stores.set()
+        assert (await pending)["outcomes"].tolist() == [Outcome.CONTRIBUTED]
+        has_stores.clear()  # The first anchor covers the whole failure.
+        assert (await harness.ask(HIT))["outcomes"].tolist() == [Outcome.CONTRIBUTED]
+        await harness.releaser.close()
+    assert len(harness.read_releases()) == 2
+    with expect_error("corrupt_release_log"):
         count_releases(tmp_path / "empty", stored_anchors, copy)
+
+
+def test_each_new_failure_of_the_copy_needs_its_own_anchor(open_log, copy, monkeypatch):
+    monkeypatch.setattr(copied_log, "COPY_TIMEOUT_S", 60)
+    log = open_log()
+    for count in (1, 2):
+        with monkeypatch.context() as patch:
+            patch.setattr(PartWriter, "copy_records", mock.Mock(side_effect=OSError))
+            failure_count = log.failure_count
+            log.append_records([encode_record(count)])
+            assert log.failure_count > failure_count
+        wait_until(lambda: log._is_in_sync and not log.describe_copy_problem())
+        assert count_copied(copy) == count
+
+
+@pytest.mark.xfail(strict=True, reason="Only the first release of a failure waits for an anchor")
+def test_loss_of_the_disk_while_the_copy_lags_is_reported(tmp_path, copy, monkeypatch):
+    monkeypatch.setattr(copied_log, "COPY_TIMEOUT_S", 0)
+    monkeypatch.setattr(copied_log, "CLOSE_TIMEOUT_S", 0)
+    copy.directory.mkdir()
+    stored_anchors = []
+    with closing(CopiedLog(tmp_path / "log", copy)) as log:
+        log.handle_uncopied_record = lambda: stored_anchors.extend(log.get_anchors())
+        log.append_records([encode_record(1)])
+        log._send_queue()
+        log.append_records([encode_record(2)])
+        with expect_error("corrupt_release_log"):
+            count_releases(tmp_path / "empty", stored_anchors, copy)
 
 
 def test_report_and_finding_references_survive_the_loss_of_the_disk(start_cluster, tmp_path):

@@ -48,6 +48,7 @@ from fedanswer.member.storage.warm_up import prepare_kernels
 SWITCH_INTERVAL_S = 0.0005
 DAMAGE_POLL_INTERVAL_S = 1.0
 LISTEN_RETRY_DELAY_S = 2.0
+ANCHOR_RETRY_DELAY_S = 0.2
 MAX_RETAINED_HEAP_BYTES = 2 * 2**20  # Per thread.
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
@@ -230,11 +231,19 @@ async def _anchor_uncopied_releases(silo: Silo) -> None:
     log, is_behind = silo.release_log, asyncio.Event()
     loop = asyncio.get_running_loop()
     log.handle_uncopied_record = partial(loop.call_soon_threadsafe, is_behind.set)
+    silo.releaser.count_copy_failures = lambda: log.failure_count
     try:
         while await is_behind.wait():
             is_behind.clear()
-            with suppress(FedanswerError):  # The upkeep appends it too, and reports the error.
+            failure_count = log.failure_count
+            try:
                 await silo.ledger.append_entries(sorted(log.get_anchors())[-1:])
+            except FedanswerError:  # The upkeep reports the error.
+                await asyncio.sleep(ANCHOR_RETRY_DELAY_S)
+                is_behind.set()
+            else:
+                silo.releaser.anchored_failure_count = failure_count
+                silo.releaser.resume_reserved_jobs()
     finally:
         log.handle_uncopied_record = None
 

@@ -4,6 +4,7 @@
     worker thread   search, recheck retractions, charge findings
     event loop      wait for a top-up, only if the batch passes a reservation
     worker thread   write the release log
+    event loop      wait for an anchor, only if the log's copy has just failed
     event loop      recheck the policy, send
 
 Cheap batches run entirely on the event loop (see `InlineBudget`), and at once unless the silo is
@@ -87,6 +88,7 @@ class _Job:
     searched_at_s: float = math.nan
     resumed_at_s: float = math.nan  # After a top-up.
     logged_at_s: float = math.nan
+    copy_failure_count: int = 0  # When it was logged.
     is_acknowledged: bool = False
     is_releasing: bool = False  # Set before the last check of retractions and of the pause flag.
     # False while the event loop has run nothing else since the checks of its roots and controls.
@@ -128,6 +130,8 @@ class Releaser:
         self.durations = StageDurations()
         self.last_error: Exception | None = None  # Cleared by the next release.
         self.failed_search_count = 0  # Since the last search that succeeded.
+        self.count_copy_failures: Callable[[], int] = lambda: 0  # Of the release log's copy.
+        self.anchored_failure_count = 0  # The ledger has an anchor after each of that many.
         self._collection = collection
         self._release_log = release_log
         self._gate = gate
@@ -202,9 +206,14 @@ class Releaser:
         return self._finish_job(job, job.outcome)
 
     def resume_reserved_jobs(self) -> None:
-        """Call this after each committed top-up."""
+        """Call this after each committed top-up, and each change of `anchored_failure_count`."""
         for job in list(self._unreserved_jobs):
-            if self.quota.is_reserved(job.charge):
+            if job.copy_failure_count > self.anchored_failure_count:
+                continue
+            if job.copy_failure_count:
+                self._unreserved_jobs.remove(job)
+                self._finish_job(job, _CONTRIBUTED)
+            elif self.quota.is_reserved(job.charge):
                 self._unreserved_jobs.remove(job)
                 self._enqueue_job(job)
 
@@ -280,8 +289,9 @@ class Releaser:
             self._finish_job(job, Outcome.EXPIRED)
 
     def _finish_job(self, job: _Job, result: Outcome | None) -> None:
-        """Send the reply. If `result` is None, hold the job until its top-up or its deadline."""
-        if result is None:
+        """Send the reply, or hold it until its top-up (`result` is None), anchor or deadline."""
+        is_unanchored = job.copy_failure_count > self.anchored_failure_count
+        if result is None or (is_unanchored and result is _CONTRIBUTED):
             self._defer_job(job)
         else:
             search = job.search
@@ -464,6 +474,6 @@ class Releaser:
             for job in logged_jobs:
                 job.outcome = self._report_error(error)
         else:
-            self.last_error = None
+            self.last_error, failure_count = None, self.count_copy_failures()
             for job in logged_jobs:
-                job.logged_at_s = time.monotonic()
+                job.logged_at_s, job.copy_failure_count = time.monotonic(), failure_count

@@ -42,7 +42,10 @@ class CopiedLog(ChainedLog):
     ) -> None:
         super().__init__(directory)
         self.copy = copy
-        # Follows an append that the copy lacks, at most once in REPORT_DELAY_S.
+        # The failures of the copy that an append has met. No reply may precede such an anchor.
+        self.failure_count = 0
+        self._is_failure_counted = False  # The copy lacks the first record of the last failure.
+        # Follows each such append, and any other that the copy lacks once in REPORT_DELAY_S.
         self.handle_uncopied_record: Callable[[], object] | None = None
         self._reported_at_s = -math.inf
         self._required_directories = required_directories
@@ -80,10 +83,27 @@ class CopiedLog(ChainedLog):
         super().append_records(payloads)
         self._wait_for_copy()
         is_behind = self._errors or time.monotonic() < self._resume_at_s
-        if is_behind and time.monotonic() >= self._reported_at_s + REPORT_DELAY_S:
+        if is_behind and (
+            self._count_failure() or time.monotonic() >= self._reported_at_s + REPORT_DELAY_S
+        ):
             self._reported_at_s = time.monotonic()
             if handle_record := self.handle_uncopied_record:
                 handle_record()
+
+    def _count_failure(self) -> bool:
+        """A slow required file system is no failure: the stores are probably busy too."""
+        with self._state_lock:
+            is_stalled = not self._is_inline and time.monotonic() < self._resume_at_s
+            if self._is_failure_counted or not (self._is_sending_suspended or is_stalled):
+                return False
+            self.failure_count += 1
+            self._is_failure_counted = True
+        return True
+
+    @property
+    def _is_sending_suspended(self) -> bool:
+        """The reconciler finds out when to try again."""
+        return "send" in self._errors or "space" in self._errors
 
     def _wait_for_copy(self) -> None:
         if self._is_inline and time.monotonic() >= self._resume_at_s:
@@ -160,8 +180,7 @@ class CopiedLog(ChainedLog):
                     self._changed.notify_all()
 
     def _send_records(self, name: str, records: list[LocatedRecord]) -> None:
-        # The reconciler finds out when to try again.
-        if "send" in self._errors or "space" in self._errors:
+        if self._is_sending_suspended:
             return self._reconciler.mark_uncopied(name)
         try:
             if self._needs_new_part or (self._writer and self._writer.log_name != name):
@@ -195,7 +214,7 @@ class CopiedLog(ChainedLog):
             try:
                 self._review_file_system()
                 if self._reconciler.run_step():
-                    delay_s = 0
+                    delay_s, self._is_failure_counted = 0, False
                     self._errors.pop("send", None)
                 self._errors.pop("reconcile", None)
             except Exception as error:
@@ -206,7 +225,7 @@ class CopiedLog(ChainedLog):
             except OSError as error:
                 self._record_error("space", error)
             if self._is_in_sync:
-                self._in_sync_at_s = time.monotonic()
+                self._in_sync_at_s, self._is_failure_counted = time.monotonic(), False
 
     def _review_file_system(self) -> None:
         self._is_inline = False  # Storage that was mounted since the last poll may hang here.
