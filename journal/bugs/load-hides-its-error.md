@@ -7,7 +7,7 @@
 **Cause.** The load's thread had ended, and its exception was read only after a successful wait. Just then, aggregators of three independent clusters were unavailable for about a second.
 So the whole machine had stalled, probably its one disk, and the question was probably refused, as it must be while no answer can be saved.
 
-**Fix.** The wait raises a thread's exception at once. A refusal still fails the test, since tolerating it would hide an outage that a takeover causes. So such a stall can still fail it.
+**Fix.** The wait raises a thread's exception at once. A refusal still fails the test, since tolerating it would hide an outage that a takeover causes. [The stall's effect](short-stall-fails-wait-for-all.md) was reproduced later.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ too.
 **Fix:** The two compare the digests of the other files every second. `policy sign`, `policy approve` and `silo issue` wait for that
 exchange, on either machine.
 
-**Cost:** Those commands take a few round trips more. Two machines that cannot reach each other can still each sign.
+**Cost:** Those commands take a few round trips more. [A split pair](split-pair-signs-two-proposals.md) needed a second fix.
 
 **Test:** `test_member_signs_no_second_proposal_on_either_machine` and `test_every_file_is_replicated_or_listed_as_local` in
 `tests/cluster/test_standby_state.py`.
