@@ -26,6 +26,7 @@ from fedanswer.member.client.calls import (
     RETURNED,
     TICK_INTERVAL_S,
     TIMED_OUT,
+    UNREAD,
     Attempt,
     Call,
     CallScheduler,
@@ -61,7 +62,7 @@ class Question(Call):
 
 @dataclass(slots=True, eq=False)
 class Request(QueueEntry):
-    """Until it arrives, `deadline_s` is a duration."""
+    """Until it arrives, `deadline_s` is a duration, and `-transit_s` when it was relayed."""
 
     client: "Client"
     attempt: Attempt
@@ -154,6 +155,7 @@ class Aggregator(Node):
     def handle_request(self, request: Request) -> None:
         request.received_at_s = now_s = self._world.now_s
         request.deadline_s += now_s
+        request.transit_s += now_s
         self._requests[request] = None
         if self.fault == "starting":
             self._send_result(request, UNAVAILABLE)
@@ -256,6 +258,7 @@ class Coordinator(Node):
 
     def relay_request(self, request: Request) -> None:
         name, client = request.attempt.aggregator, request.client
+        request.transit_s = -self._world.now_s
         is_misdirected = health.is_misdirected(
             name, self._sent_reports[client], self._tracker.report
         )
@@ -312,7 +315,7 @@ class Coordinator(Node):
         history, now_s = self._tracker.histories[name], self._world.now_s
         history.record_health(aggregator.get_health(is_probe), now_s)
         for request in window.pop_excess(now_s):
-            self.send_result(request, OVERLOADED)
+            self.send_result(request, UNREAD)
         for request in window.record_pong(history.get_round_trip_s(now_s)):
             aggregator.run_task(AUTHENTICATION_S, aggregator.handle_request, request)
         if window.is_full:

@@ -8,6 +8,6 @@
 
 **Fix:** [A backlog starts only with calls that were started together](../true-refusals.md#bursts), and the exception is deleted. `bursts` then passed, in one run.
 
-**Cost:** A program that builds up its concurrency gradually is shed like any other overload. It can declare `is_bulk`.
+**Cost:** A backlog that took a second to build up was shed, until [a later fix](gradual-backlog-is-shed.md).
 
 **Test:** `test_backlog_that_faults_cause_extends_no_deadline` in `tests/client/test_simulation.py`; `test_burst_waits_although_an_outage_has_just_ended` in `tests/client/test_window.py`.

@@ -254,3 +254,67 @@ def test_national_service_above_capacity_keeps_its_throughput(capacity):
     assert sum(10 <= arrived_s < 17 for arrived_s, _ in results.answered) > 0.95 * 7 * capacity
     assert all(arrived_s < 10 for arrived_s, _ in results.timed_out)
     assert get_percentile_s(results.refused, 0.5, since_s=10) < 0.5
+
+
+def create_overloaded_queue(member_count=12):
+    """Return a queue that has just shed a standing backlog of each member, at 1.1 s."""
+    queue = AdmissionQueue(3)
+    for index in range(100 * member_count):
+        queue.add_entry(QueueEntry(f"bank-{index % member_count}", "program", 1, 0, 10))
+    assert queue.pop_expired(1.1)
+    return queue
+
+
+@pytest.mark.parametrize("cost", [2, 4, 16])
+def test_rare_costly_query_is_neither_shed_nor_served_last(cost):
+    queue = create_overloaded_queue()
+    shed = queue.add_entry(entry := QueueEntry("quiet", "alice", cost, 1.1, 3.6))
+    for index in range(100):
+        shed += queue.add_entry(QueueEntry(f"bank-{index % 12}", "program", 1, 1.1, 3.6))
+    assert shed and entry not in shed
+    assert entry in [queue.entries.pop_next() for _ in range(cost + 2)]
+
+
+def test_busy_member_gets_no_priority_for_a_costly_query():
+    queue = create_overloaded_queue()
+    assert (entry := QueueEntry("bank-0", "alice", 16, 1.1, 3.6)) in queue.add_entry(entry)
+
+
+@pytest.mark.parametrize(
+    ("member", "lag_s", "save_delay_s", "transit_s", "timeout_s", "is_expired"),
+    [
+        ("bank-0", 0, 0, 0, 1, False),
+        ("bank-0", 0.2, 0, 0, 1, True),
+        ("bank-0", 0, 1, 0, 1, True),
+        ("bank-0", 0, 0, 1, 1, True),
+        ("bank-0", 0.3, 1, 0, 2, False),
+        ("bank-0", 0.3, 1, 0.3, 2, True),
+        ("quiet", 0.3, 1, 0.3, 1, False),
+    ],
+)
+def test_overload_searches_no_query_that_lacks_time_for_its_transit_and_save(
+    member, lag_s, save_delay_s, transit_s, timeout_s, is_expired
+):
+    queue = create_overloaded_queue()
+    for _ in range(20):
+        queue.record_loop_lag(lag_s)
+    assert queue.pop_batch(1.1, 0, 120, 0)
+    queue.pop_batch(1.1, 1000, 120, save_delay_s)
+    queue.add_entry(
+        entry := QueueEntry(member, "alice", 1, 1.2, 1.2 + timeout_s, transit_s=transit_s)
+    )
+    assert (entry in queue.pop_expired(1.2)) is is_expired
+
+
+@pytest.mark.parametrize(
+    ("wait_s", "has_stalled", "is_expired"),
+    [(0.3, False, False), (0.8, False, True), (0.8, True, False)],
+)
+def test_lagging_root_searches_no_query_that_has_waited_long(wait_s, has_stalled, is_expired):
+    queue = AdmissionQueue(3)
+    for _ in range(20):
+        queue.record_loop_lag(0.2)
+    queue.set_stalled(has_stalled, 0)
+    for _ in range(30):
+        queue.add_entry(QueueEntry("bank-0", "program", 1, 0, wait_s + 1.2))
+    assert len(queue.pop_expired(wait_s)) == 30 * is_expired

@@ -12,6 +12,8 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.host import REQUEST_ID, Health, HostKind
 from fedanswer.common.protocol.relay import PING_ID, UNSOLICITED_ID, HealthReport, RelayRequest
 from fedanswer.common.protocol.relay import AggregatorState as State
+from fedanswer.enclave.runtime import HostRequest
+from fedanswer.operator.coordinator import upstreams
 from fedanswer.operator.coordinator.health import PING_INTERVAL_S, HealthTracker, PingHistory
 from fedanswer.operator.coordinator.read_window import MAX_WAIT_S, ReadWindow
 from fedanswer.operator.coordinator.relay import Relay
@@ -284,3 +286,17 @@ def test_calls_leave_an_aggregator_that_lacks_its_link_to_a_lagging_silo():
     """The others' second answers would have that silo."""
     fields = {"unreachable_share": 1 / 120}, *[{"lagging_share": 1 / 120}] * 2
     assert grade_aggregators(fields=fields) == "DEGRADED READY READY"
+
+
+def test_request_tells_its_aggregator_how_long_it_was_in_transit(monkeypatch):
+    monkeypatch.setattr(upstreams, "time", clock := mock.Mock(monotonic=mock.Mock(return_value=0)))
+    upstream = upstreams.Upstream("aggregator", PingHistory())
+    upstream._connection = connection = mock.Mock(is_open=True, queued_bytes=0)
+    while not upstream._window._queue:
+        upstream.relay_request(b"", mock.Mock(), mock.Mock(number=65_535), False)
+    *direct, ping = (call.args[1] for call in connection.send_frame.call_args_list)
+    clock.monotonic.return_value = 0.25
+    pong = bytes([HostKind.RESPONSE]) + ping + encode_message(Health(is_accepting=True))
+    upstream._handle_message(pong)
+    request_ids = direct[-1], connection.send_frame.call_args.args[1]
+    assert [HostRequest(None, each, 0, b"").transit_s for each in request_ids] == [0, 0.5]

@@ -9,7 +9,7 @@ import pytest
 from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.relay import AggregatorState as State
 from fedanswer.common.protocol.requests import OVERLOADED, Refusal
-from fedanswer.member.client.calls import MAX_SEARCH_COUNT, RETURNED, TIMED_OUT
+from fedanswer.member.client.calls import MAX_SEARCH_COUNT, RETURNED, TIMED_OUT, UNREAD
 from fedanswer.member.client.window import MAX_BULK_SLOTS, MAX_BULK_STALL_S, MAX_WINDOW_SIZE
 from tests.client.harness import BELOW_QUORUM, FAILED_SAVE, SEARCHED_LATE, UNAVAILABLE, Harness
 
@@ -191,3 +191,47 @@ def test_searched_call_is_repeated_before_the_backlog(is_bulk, investigator_coun
         harness.scheduler.remove_call(attempt.call, True, harness.now_s)
         harness.run_callers()
     assert {attempt.call for attempt in list(harness.attempts)[:5]} == searched_calls
+
+
+@pytest.mark.parametrize(
+    ("refusal", "call_count", "expected_repeat_count"),
+    [(OVERLOADED, 2, 2), (OVERLOADED, 8, 2), (UNREAD, 8, 8)],
+)
+def test_third_refusal_by_a_root_ends_the_priority_of_all_calls_in_flight(
+    refusal, call_count, expected_repeat_count
+):
+    harness = Harness()
+    for index in range(call_count):
+        harness.add_calls(1, f"investigator-{index}")
+    first_attempts = list(harness.attempts)
+    assert all(each.call.is_light for each in first_attempts)
+    harness.advance_time(0.5)
+    harness.now_s = 1.5  # Only a call with priority is now sent again.
+    for attempt in first_attempts:
+        harness.attempts.remove(attempt)
+        harness.attempts.append(attempt)
+        harness.fail_attempt(refusal)
+    assert len(harness.attempts) == expected_repeat_count
+
+
+def test_refused_light_call_is_not_sent_again_too_late_for_a_response():
+    harness = Harness()
+    harness.add_calls(1)
+    harness.now_s = 2
+    harness.fail_attempt(OVERLOADED)
+    harness.advance_time(1)
+    assert (len(harness.attempts), harness.list_refusal_codes()) == (0, ["overloaded"])
+
+
+def test_late_hedge_does_not_make_an_overloads_refusal_unavailable():
+    harness = Harness()
+    harness.set_flags(is_busy=True)
+    harness.add_calls(2, cost=16)
+    harness.advance_time(1.5)
+    harness.fail_attempt(OVERLOADED)
+    harness.send_reports(**{harness.attempts[0].aggregator: State.SUSPECT})
+    harness.advance_time(0.5)
+    assert len(harness.attempts) == 1
+    harness.fail_attempt(OVERLOADED)
+    harness.advance_time(1)
+    assert harness.list_refusal_codes() == ["overloaded"] * 2

@@ -117,6 +117,8 @@ def test_backlog_that_faults_cause_extends_no_deadline():
     [
         pytest.param("faults", 79_000_094, marks=KNOWN_ISSUE),
         ("outage", 78_000_021),
+        pytest.param("outage", 91_000_105, marks=KNOWN_ISSUE),
+        pytest.param("outage", 91_000_259, marks=KNOWN_ISSUE),
     ],
 )
 def test_faults_that_coincide_cause_no_wrong_refusal(scenario, seed):

@@ -37,6 +37,21 @@ def test_thousands_of_calls_wait_while_they_are_answered(harness, is_bulk, start
     assert (harness.answer_all(), harness.refused) == (10_000, [])
 
 
+@pytest.mark.parametrize("name_count", [1, 1000])
+@pytest.mark.parametrize("earlier_tick_count", [0, 10, 50])
+def test_backlog_that_builds_up_over_a_second_waits(harness, name_count, earlier_tick_count):
+    harness.set_flags(is_busy=True)
+    for _ in range(earlier_tick_count):
+        harness.add_calls(1, "bob")
+        harness.advance_time()
+        harness.answer_attempts(1)
+    for index in range(1000):
+        harness.add_calls(1, f"investigator-{index % name_count}")
+        if index % 50 == 49:
+            harness.advance_time()
+    assert (harness.answer_all(15), harness.refused) == (1000, [])
+
+
 @pytest.mark.parametrize("answers_per_tick", [20, 75])
 def test_fixed_set_of_callers_is_never_refused(harness, answers_per_tick):
     harness.add_calls(3000)

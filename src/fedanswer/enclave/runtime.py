@@ -27,6 +27,7 @@ from fedanswer.common.protocol.encoding import decode_message, encode_message
 from fedanswer.common.protocol.host import (
     CLIENT_NUMBER_BYTES,
     REQUEST_ID,
+    TRANSIT_UNIT_S,
     EnclaveStatus,
     HostError,
     HostKind,
@@ -65,6 +66,11 @@ class HostRequest:
     kind: int
     payload: bytes
     tag: bytes = b""
+
+    @property
+    def transit_s(self) -> float:
+        """The host can forge it, but it can also delay or drop the request."""
+        return TRANSIT_UNIT_S * self.request_id[CLIENT_NUMBER_BYTES]
 
     def send_response(self, payload: bytes) -> None:
         self.connection.complete_request(self, HostKind.RESPONSE, payload)

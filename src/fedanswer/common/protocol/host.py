@@ -16,6 +16,8 @@ from fedanswer.common.protocol.signatures import Signed
 
 REQUEST_ID = struct.Struct(">Q")
 CLIENT_NUMBER_BYTES = 2  # They start a coordinator's REQUEST_ID, and tell its clients apart.
+# The next byte is its estimate of the request's time in transit, in this unit. 0.5.0 sends 0.
+TRANSIT_UNIT_S = 0.01
 # The first bucket hides the microseconds that a match adds (docs/threat-model.md).
 STAGE_BUCKETS_S = (0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.125, 0.15, 0.2, 0.25, 0.35, 0.5, 1.0, 2.0)
 

@@ -25,6 +25,9 @@ PACED_BATCH_DURATION_S = 1.0
 SAVE_ITERATION_COUNT, FREE_LAG_S = 6, 0.05
 # What each member may send as light, a second to all aggregators and at once to one.
 LIGHT_COST_PER_S, LIGHT_BURST_COST = 5, 6
+SPARSE_FACTOR = 2  # A sparse member sends at most so many times that, of all classes together.
+MAX_NEEDED_S = 1.8  # So a new query outlasts the queue of an overload, however slow the service is.
+PEAK_SAVE_DECAY = 0.97  # For each scan: a half-life of 0.6 s.
 DELAYED_EXCESS_S = 0.06  # A batch is delayed if it takes this much longer than the fastest.
 # After so many delayed batches in a row, a query waits up to MAX_FILL_S for its batch to fill.
 LASTING_DELAY_BATCHES, MAX_FILL_S = 6, 0.25
@@ -48,6 +51,7 @@ class QueueEntry:
     received_at_s: float
     deadline_s: float
     is_light: bool = field(default=False, kw_only=True)
+    transit_s: float = field(default=0, kw_only=True)  # Before it was received, from its timeout.
 
 
 E = TypeVar("E", bound=QueueEntry)
@@ -59,6 +63,9 @@ class AdmissionQueue(Generic[E]):
     def __init__(self, root_count: int) -> None:
         self.entries: FairQueue[E] = FairQueue()
         self._light_until_s: dict[str, float] = {}  # Each member's leaky bucket.
+        self._offered_until_s: dict[str, float] = {}  # The same, of all its queries.
+        self._sparse_entries: list[E] = []  # They lose their class once their member is not sparse.
+        self._peak_save_s = 0.0
         self.is_stalled = False
         self._stalled_cost = 0  # The part of the outstanding cost that has met a stall.
         self._stalled_at_s = self._overflowed_at_s = self._scanned_at_s = -math.inf
@@ -93,15 +100,55 @@ class AdmissionQueue(Generic[E]):
 
     def add_entry(self, entry: E) -> list[E]:
         """Queue `entry`, and return the entries that no longer fit."""
-        path = self._choose_class(entry), entry.member, entry.investigator
-        self.entries.add_item(entry, path, entry.cost)
-        if entry.deadline_s - entry.received_at_s < self._get_needed_s():
+        member, now_s = entry.member, entry.received_at_s
+        self._sparse_entries = [each for each in self._sparse_entries if each in self.entries]
+        if not self._is_sparse(member, now_s):
+            for each in [each for each in self._sparse_entries if each.member == member]:
+                self._sparse_entries.remove(each)
+                self._queue_entry(self.entries.remove_item(each), "other")
+        class_name = self._choose_class(entry)
+        if self._needs_sparse_class(entry, class_name):
+            class_name = "sparse"
+            self._sparse_entries.append(entry)
+        self._queue_entry(entry, class_name)
+        until_s = max(self._offered_until_s.get(member, 0), now_s)
+        until_s += entry.cost * self._light_interval_s / SPARSE_FACTOR
+        self._offered_until_s[member] = min(until_s, now_s + 2 * self._get_burst_s())
+        if entry.deadline_s - now_s < self._get_needed_s(entry, now_s):
             self._scanned_at_s = -math.inf  # Otherwise it could leave before the next scan.
-        return self._pop_excess(entry.received_at_s)
+        return self._pop_excess(now_s)
 
-    def _get_needed_s(self) -> float:
-        """Return the time below which silos might charge a query that then misses its quorum."""
-        return TARGET_BATCH_DURATION_S / 4 + 1.5 * self._last_duration_s
+    def _queue_entry(self, entry: E, class_name: str) -> None:
+        self.entries.add_item(entry, (class_name, entry.member, entry.investigator), entry.cost)
+
+    def _get_burst_s(self) -> float:
+        return LIGHT_BURST_COST * self._light_interval_s
+
+    def _is_sparse(self, member: str, now_s: float) -> bool:
+        return self._offered_until_s.get(member, 0) < now_s + self._get_burst_s()
+
+    def _needs_sparse_class(self, entry: E, class_name: str) -> bool:
+        """In a long queue, a costly query is served last and shed first, however rare it is."""
+        get_cost = self.entries.get_cost
+        if entry.cost == 1 or (class_name == "light" and get_cost("light") < LIGHT_BURST_COST):
+            return False
+        has_room = get_cost("sparse") < LIGHT_BURST_COST
+        return has_room and self._is_sparse(entry.member, entry.received_at_s)
+
+    def _get_needed_s(self, entry: E, now_s: float) -> float:
+        """Return the time below which silos might charge `entry`, and its answer come too late.
+
+        An overload refuses queries anyway, so it searches only those with a wide margin.
+        """
+        needed_s = TARGET_BATCH_DURATION_S / 4 + 1.5 * self._last_duration_s
+        is_overloaded = now_s < self._overflowed_at_s + BACKLOG_S
+        # The onset has not overflowed the queue yet. A stall's backlog drains once it has ended.
+        has_waited = now_s - entry.received_at_s + entry.transit_s > OVERLOAD_QUEUE_S
+        is_onset = has_waited and now_s > self._stalled_at_s + BACKLOG_S
+        if not (is_overloaded or is_onset) or self._is_sparse(entry.member, now_s):
+            return needed_s
+        margin_s = SAVE_ITERATION_COUNT * self._loop_lag_s + self._peak_save_s * is_overloaded
+        return min(needed_s + margin_s, MAX_NEEDED_S) + entry.transit_s
 
     def _pop_excess(self, now_s: float) -> list[E]:
         # A queue that was nearly idle underestimates its drain rate, so a short wait sheds nothing.
@@ -123,7 +170,7 @@ class AdmissionQueue(Generic[E]):
         """With every member backlogged, one round over them takes longer than a query may wait."""
         now_s, interval_s = entry.received_at_s, self._light_interval_s
         until_s = max(self._light_until_s.get(entry.member, 0), now_s) + entry.cost * interval_s
-        if not entry.is_light or until_s > now_s + LIGHT_BURST_COST * interval_s:
+        if not entry.is_light or until_s > now_s + self._get_burst_s():
             return "other"
         self._light_until_s[entry.member] = until_s
         return "light"
@@ -158,14 +205,14 @@ class AdmissionQueue(Generic[E]):
         if now_s < self._scanned_at_s + EXPIRY_SCAN_INTERVAL_S:
             return []
         self._scanned_at_s = now_s
-        needed_s = self._get_needed_s()
+        self._peak_save_s = max(PEAK_SAVE_DECAY * self._peak_save_s, self._save_delay_s)
         # A late failover arrives with little more. Spare capacity serves it for half its time.
         short_s = 0 if self.is_saturated(now_s) else SHORT_TIMEOUT_S
         expired = [
             entry
             for entry in self.entries
             for timeout_s in [entry.deadline_s - entry.received_at_s]
-            if entry.deadline_s - now_s < needed_s
+            if entry.deadline_s - now_s < self._get_needed_s(entry, now_s)
             and (timeout_s >= short_s or entry.deadline_s - now_s < timeout_s / 2)
         ]
         if len(expired) == len(self.entries) and now_s > self._sent_at_s + self._last_duration_s:

@@ -377,6 +377,7 @@ class Aggregator:
             received_at_s=now_s,
             deadline_s=now_s + min(request.timeout_s, policy.max_deadline_ms / 1000),
             is_light=request.is_light,
+            transit_s=responder.host_request.transit_s,
             responder=responder,
             ask=ask,
             append_count=self._completer.fences.append_count,

@@ -5,6 +5,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
 
+from msgspec.structs import replace
+
 from fedanswer.common.protocol.relay import MIN_OUTAGE_S, AggregatorState
 from fedanswer.common.protocol.requests import NOT_HELD, OVERLOADED, SHORT_TIMEOUT_S, Refusal
 from fedanswer.member.client.routes import (
@@ -31,6 +33,7 @@ MAX_REFUSAL_COUNT = 3  # By different aggregators.
 
 TIMED_OUT = Refusal("unavailable", "No aggregator responded in time")
 RETURNED = Refusal(TIMED_OUT.code, TIMED_OUT.message)  # By a coordinator, undelivered.
+UNREAD = replace(OVERLOADED)  # By a coordinator, which cannot tell the members apart.
 DISCONNECTED = Refusal("unavailable", "None of the profile's coordinators is reachable")
 TOO_SLOW = Refusal(
     "unavailable", "The service was too busy to answer in time; silos may have charged the call"
@@ -199,6 +202,8 @@ class CallScheduler:
             had_little_time = call.deadline_s - attempt.sent_at_s < SHORT_TIMEOUT_S
             if cause is Cause.OVERLOADED and had_little_time and not attempt.link.report.is_busy:
                 cause, refusal = Cause.UNAVAILABLE, TIMED_OUT  # An earlier fault had used its time.
+            if cause is Cause.OVERLOADED and call.is_light and refusal is not UNREAD:
+                self.window.record_light_refusal(now_s)
             if cause > call.cause:
                 call.cause, call.refusal = cause, refusal
             self._update_call(call, now_s)
@@ -238,8 +243,12 @@ class CallScheduler:
     def has_time_to_send(self, call: Call, now_s: float) -> bool:
         """In an overload, a late first search would probably be charged and not answered."""
         report, remaining_s = self._table.report, call.deadline_s - now_s
+        is_shed = report.is_busy and self.window.is_overloaded(now_s) and not call.is_light
+        if is_shed and call.cost and call.attempts:  # Not even its refusal might arrive in time.
+            return not call.is_urgent(now_s)
         is_overloaded = report.is_busy or call.cause is Cause.OVERLOADED
-        is_exempt = call.is_light or call.may_be_charged or report.has_recent_outage
+        is_exempt = call.is_light and call.cause is not Cause.OVERLOADED
+        is_exempt |= call.may_be_charged or report.has_recent_outage
         if is_overloaded and call.cost and not is_exempt:
             return remaining_s > BUSY_ATTEMPT_S
         return remaining_s > SHORT_TIMEOUT_S - 2 * WAIT_EXTENSION_S * call.waits_for_all

@@ -19,7 +19,6 @@ from fedanswer.common.protocol.host import HostKind
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.protocol.relay import AggregatorState, RelayRequest
 from fedanswer.common.protocol.requests import (
-    OVERLOADED,
     AnswerList,
     Operation,
     Refusal,
@@ -34,6 +33,7 @@ from fedanswer.member.client.calls import (
     RETURNED,
     TICK_INTERVAL_S,
     TIMED_OUT,
+    UNREAD,
     Attempt,
     Call,
     CallScheduler,
@@ -51,7 +51,7 @@ from fedanswer.member.client.verification import AggregatorVerifier, VerifiedAgg
 CLOSED = Refusal("unavailable", "The client was closed")
 _ALTERED = Refusal("unavailable", "A coordinator altered or withheld the response")
 _HOST_ERRORS = {
-    "overloaded": (Cause.OVERLOADED, OVERLOADED),
+    "overloaded": (Cause.OVERLOADED, UNREAD),
     "misdirected": (Cause.LOST, RETURNED),
     "invalid_ciphertext": (Cause.LOST, RETURNED),
 }

@@ -21,11 +21,12 @@ MAX_HOLD_S, OVERLOAD_HOLD_S = DEADLINE_S / 2, 0.5
 MAX_BULK_STALL_S = 60.0  # Without any answer, unless the service has an outage.
 # While a held bulk call is this old, an investigator with this held cost can add no more.
 MAX_BULK_DELAY_S, MAX_DELAYED_BULK_COST = 60.0, 4096
-# A backlog starts only with calls that a program starts together, so no fault can cause one.
+# A backlog starts only with a surge of new calls, so no fault can cause one.
 # It is measured this long after a call, and the call waits only while it grows no further.
 BACKLOG_DELAY_S, MIN_BACKLOG_COUNT, MAX_BACKLOG_GROWTH = 1.0, 64, 1 / 16
 LIGHT_COST, LIGHT_COST_PER_S = 3, 2  # The leaky bucket that a light investigator does not fill.
 MAX_LIGHT_PENDING_COUNT = 16  # Behind a backlog, an investigator with no more is light at any rate.
+MAX_LIGHT_REFUSAL_COUNT = 3  # So many within DEADLINE_S end the priority of all light calls.
 LIGHT_INVESTIGATOR_COUNT = 4  # All light calls together have the bucket of so many.
 
 
@@ -73,12 +74,15 @@ class CallWindow(Generic[E]):
         self._pending_counts: Counter[str] = Counter()  # Of undeclared calls, by investigator.
         self._pending_count = 0
         self._new_counts: Counter[str] = Counter()  # Since the last tick, keyed alike.
+        self._period_counts: deque[Counter[str]] = deque(maxlen=3)  # By BACKLOG_DELAY_S.
+        self._period_end_s = -math.inf
         # When a call last joined each backlog, and the `_excess_count` that would outgrow it.
         self._backlogs: dict[str, tuple[float, float]] = {}  # Keyed like `_drained_at_s`.
         self._unmeasured: deque[E] = deque()
         self._expiring: dict[E, None] = {}  # Entries that were in no backlog when they were held.
         self.answered_at_s = self._refused_at_s = self._shed_at_s = -math.inf
         self._infrequent_refused_at_s = -math.inf
+        self._light_refusal_times_s = deque([-math.inf], MAX_LIGHT_REFUSAL_COUNT)
         self.served_at_s = -math.inf  # When the service last showed no sign of an outage.
 
     @property
@@ -99,8 +103,7 @@ class CallWindow(Generic[E]):
             self._pending_counts[entry.investigator] += 1
             self._pending_count += 1
             for name in (entry.investigator, ""):
-                self._new_counts[name] += 1
-                is_burst = name in self._backlogs or self._new_counts[name] > MIN_BACKLOG_COUNT
+                is_burst = self._count_new_call(name, now_s) or name in self._backlogs
                 if is_burst and self._has_many_calls(name):
                     self._backlogs[name] = now_s, self._compute_max_excess_count()
             share = entry.cost / LIGHT_INVESTIGATOR_COUNT
@@ -156,6 +159,14 @@ class CallWindow(Generic[E]):
         if is_held := now_s < entry.held_until_s or self.can_wait(entry, now_s):
             self._hold_entry(entry)
         return is_held
+
+    def record_light_refusal(self, now_s: float) -> None:
+        """Otherwise a member's many clients would each repeat all their calls at every root."""
+        self._light_refusal_times_s.append(now_s)
+        if now_s < self._light_refusal_times_s[0] + DEADLINE_S:
+            self._infrequent_refused_at_s = now_s
+            for entry in self._admitted:
+                entry.is_light = False
 
     def record_lag(self, now_s: float) -> None:
         """Record that the client, like the service, lacks CPU time for the calls in flight."""
@@ -221,6 +232,18 @@ class CallWindow(Generic[E]):
         is_crowded = self._pending_count + self._used_bulk_slots > MIN_BACKLOG_COUNT
         has_few_calls = self._pending_counts[entry.investigator] <= MAX_LIGHT_PENDING_COUNT
         return is_crowded and has_few_calls and entry.cost < LIGHT_COST
+
+    def _count_new_call(self, name: str, now_s: float) -> bool:
+        """Return whether it is in a surge: within one tick, or against the earlier periods."""
+        if now_s >= self._period_end_s:
+            is_after_gap = now_s >= self._period_end_s + BACKLOG_DELAY_S
+            self._period_counts.extend(Counter() for _ in range(1 + is_after_gap))
+            self._period_end_s = now_s + BACKLOG_DELAY_S
+        *earlier, current = self._period_counts
+        usual_count = min(each[name] for each in earlier)  # A surge can span two periods.
+        current[name] += 1
+        self._new_counts[name] += 1
+        return max(self._new_counts[name], current[name] - 2 * usual_count) > MIN_BACKLOG_COUNT
 
     def _compute_max_excess_count(self) -> float:
         return self._excess_count + MAX_BACKLOG_GROWTH * self._pending_count

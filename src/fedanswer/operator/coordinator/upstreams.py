@@ -15,6 +15,7 @@ from fedanswer.common.protocol.framing import MAX_FRAME_BYTES
 from fedanswer.common.protocol.host import (
     CLIENT_NUMBER_BYTES,
     REQUEST_ID,
+    TRANSIT_UNIT_S,
     Health,
     HostError,
     HostKind,
@@ -53,7 +54,7 @@ class Upstream:
         self._connection = HostConnection(self._handle_message)
         self._request_ids = itertools.count()
         self._pending: dict[bytes, tuple[Respond, Client | None]] = {}
-        self._window = ReadWindow[tuple[bytes, Respond, Client]]()
+        self._window = ReadWindow[tuple[bytes, Respond, Client, float]]()
         self._status_waiters: list[Respond] = []
         self._policy_slots = asyncio.Semaphore(MAX_POLICY_CONNECTIONS)
 
@@ -78,22 +79,28 @@ class Upstream:
         self, payload: bytes, respond: Respond, client: Client, is_light: bool
     ) -> None:
         """Send an encrypted request once the aggregator has read enough of the earlier ones."""
-        request, now_s = (payload, respond, client), time.monotonic()
+        request = payload, respond, client, (now_s := time.monotonic())
         if not self._connection.is_open:
             respond(HostKind.ERROR, UNREACHABLE)
         elif self._window.add_request(request, client.number, is_light, now_s):
-            self.send_request(HostKind.ENCRYPTED_REQUEST, *request)
+            self._forward_request(*request)
         else:
             self.send_ping(False, now_s)
 
     def send_request(
-        self, kind: int, payload: Buffer, respond: Respond, client: Client | None = None
+        self,
+        kind: int,
+        payload: Buffer,
+        respond: Respond,
+        client: Client | None = None,
+        transit_s: float = 0,
     ) -> None:
         """Call `respond` exactly once. Requests without a credential take turns by client."""
         if self._connection.is_open and self._connection.queued_bytes < MAX_FRAME_BYTES:
             number = client.number % 256**CLIENT_NUMBER_BYTES if client else 0
-            prefix = number.to_bytes(CLIENT_NUMBER_BYTES)
-            request_id = prefix + REQUEST_ID.pack(next(self._request_ids))[CLIENT_NUMBER_BYTES:]
+            unit_count = min(int(transit_s / TRANSIT_UNIT_S), 255)
+            prefix = number.to_bytes(CLIENT_NUMBER_BYTES) + unit_count.to_bytes()
+            request_id = prefix + REQUEST_ID.pack(next(self._request_ids))[len(prefix) :]
             self._pending[request_id] = respond, client
             self._connection.send_frame(kind, request_id + payload)
         else:
@@ -128,13 +135,21 @@ class Upstream:
         else:
             respond(HostKind.RESPONSE, response)
 
+    def _forward_request(
+        self, payload: bytes, respond: Respond, client: Client, received_at_s: float
+    ) -> None:
+        """The request will wait to be read for about as long as a ping does."""
+        now_s = time.monotonic()
+        transit_s = now_s - received_at_s + self._history.get_round_trip_s(now_s)
+        self.send_request(HostKind.ENCRYPTED_REQUEST, payload, respond, client, transit_s)
+
     def _handle_pong(self, kind: int, payload: Buffer) -> None:
         if kind == HostKind.RESPONSE:
             self._history.record_health(decode_message(payload, Health), now_s := time.monotonic())
-            for _, respond, _ in self._window.pop_excess(now_s):
+            for _, respond, *_ in self._window.pop_excess(now_s):
                 respond(HostKind.ERROR, _BACKLOGGED)
             for request in self._window.record_pong(self._history.get_round_trip_s(now_s)):
-                self.send_request(HostKind.ENCRYPTED_REQUEST, *request)
+                self._forward_request(*request)
             if self._window.is_full:
                 self.send_ping(False, now_s)
         else:
@@ -144,7 +159,7 @@ class Upstream:
         if message is None:
             self._history.record_disconnection()
             window, self._window = self._window, ReadWindow()
-            for _, respond, _ in window.pop_excess(math.inf):
+            for _, respond, *_ in window.pop_excess(math.inf):
                 respond(HostKind.ERROR, UNREACHABLE)
             while self._pending:
                 self._pending.popitem()[1][0](HostKind.ERROR, UNREACHABLE)
