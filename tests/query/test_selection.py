@@ -293,3 +293,19 @@ def test_four_times_the_values_take_under_six_times_the_calls(line):
 def test_kind_of_place_after_an_indefinite_article_is_no_candidate():
     query = parse_question("Has anyone seen customer Amara Sefovux in a cash branch?", select="all")
     assert [subject.label for subject in query.subjects] == ["Amara Sefovux"]
+
+
+@pytest.mark.parametrize(
+    ("text", "names"),
+    [
+        ("MAC c6f3.e2c5.75a1", []),
+        ("Amex 3782 822463 10005", []),
+        ("Mac Okoro 415-555-0134", ["Mac Okoro"]),
+        ("Okoro 415-555-0134", ["Okoro"]),
+    ],
+)
+def test_label_of_a_value_is_no_candidate(text, names):
+    request = f"Good morning. We are requesting any information on {text}. Please respond soon."
+    subjects = parse_question(request, select="all").subjects
+    assert [subject.name for subject in subjects if subject.name] == names
+    assert len(subjects) == len(names) + 1

@@ -14,7 +14,7 @@ from fedanswer.member.query.qualifiers import NARROWING_KINDS
 from fedanswer.member.query.remaining_names import find_remaining_names
 from fedanswer.member.query.spans import STATED_WEIGHT, Confidence, Reason, Role, Span
 from fedanswer.member.query.tokens import Question, Token
-from fedanswer.member.query.vocabulary import get_cue
+from fedanswer.member.query.vocabulary import VALUE_LABELS, get_cue
 from fedanswer.member.text.lexicon import parse_words
 from fedanswer.member.text.words import compact_text
 
@@ -83,9 +83,17 @@ def find_required_selection(
     if is_plain and not _may_mention_others(question, cues, subjects, doubtful, withheld):
         return None
     doubtful = _add_unproposed_names(question, cues, subjects, doubtful)
+    starts = {span.start for span in subjects if not span.is_name}
+    doubtful = [span for span in doubtful if not _is_label(span, starts)]
     if len(subjects) == 1 and not doubtful and _is_object(question, subjects[0]):
         return None
     return doubtful if _may_mention_others(question, cues, subjects, doubtful, withheld) else None
+
+
+def _is_label(span: Span, value_starts: set[int]) -> bool:
+    """Return whether the doubtful name `span` only labels the value after it: "MAC", "Amex"."""
+    is_label = span.is_name and span.value.lower() in VALUE_LABELS and not span.cue.weight
+    return is_label and any(token.start in value_starts for token in span.after[:1])
 
 
 def _add_unproposed_names(

@@ -33,6 +33,8 @@ _LABEL_KINDS = ("account", "routing_number", "phone", "birth_date", "identifier"
 _DESCRIBING_LABELS = {"checking", "savings", "chk", "mobile", "transit", "website", "fax"}
 WORDS["label"] |= get_label_words(*_LABEL_KINDS) - _DESCRIBING_LABELS
 WORDS["business"] = set(read_phrases("shareable.toml")["words"]["business"])
+# The labels of every kind of value, of which some are also names: "mac", "amex".
+VALUE_LABELS = get_label_words("card").union(*read_phrases("shareable.toml")["labels"].values())
 WORDS["negating"] = WORDS["excluding"] | lexicon.NEGATIONS
 WORDS["negating"] -= {"denied", "denies", "deny", "unable", "sin", "pas"}
 WORDS["grammar"] = {"one", "ones", "&", *lexicon.FUNCTION_WORDS}
