@@ -573,6 +573,7 @@ class ClusterHistory(History):
 @pytest.fixture
 def small_limits(monkeypatch):
     monkeypatch.setattr(session, "ALWAYS_DELETABLE_COUNT", ALWAYS_DELETABLE_COUNT)
+    monkeypatch.setattr("fedanswer.member.ingest.spool.MAX_BATCH_DOCUMENTS", 3)
 
 
 def run_histories(directory, seeds):
@@ -623,6 +624,10 @@ FIRST_SEEDS = {"list_completing_items": 9, "write_transaction": 13}
 def confirm_every_version(self, candidates, rules):
     is_recorded = np.ones(len(candidates.keys), np.bool_)
     return recovery.Selection(is_recorded, ~is_recorded, ~is_recorded)
+
+
+def commit_in_batches(writer, spool, indexes):
+    writer.write_batches(spool.read_batches(indexes))
 
 
 def block_nothing(self):
@@ -677,7 +682,7 @@ MUTATIONS = [
     (Source, "check_empty_file", lambda self: None),
     (session.SnapshotOrder, "is_newer", lambda self, record: False),
     (session.ImportSession, "_check_deleted_count", lambda self, count: None),
-    (writing.ImportWriter, "write_transaction", lambda self, changes: False),
+    (session, "write_transaction", commit_in_batches),
     # A recovered silo equals one that lost nothing.
     (recovery.Recovery, "select_versions", confirm_every_version),
     (snapshot_age, "precedes_last_state", lambda history, rows: False),

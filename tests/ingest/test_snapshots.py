@@ -4,7 +4,6 @@ import os
 from contextlib import nullcontext
 from datetime import UTC, datetime
 from functools import partial
-from itertools import count
 from random import Random
 
 import pytest
@@ -15,7 +14,7 @@ from fedanswer.common.protocol.document import Deletion, Document
 from fedanswer.common.protocol.sources import SourceSettings
 from fedanswer.member.importers import RejectedRow
 from fedanswer.member.importers.files import get_modification_time, list_files, read_files
-from fedanswer.member.ingest import session, writing
+from fedanswer.member.ingest import session
 from fedanswer.member.silo.admin.messages import StartImport
 from tests.support import expect_error
 
@@ -60,49 +59,6 @@ def test_failed_snapshot_changes_nothing_but_restrictions(machine, is_refused):
     assert machine.read_documents() == expected
     assert machine.imports.sources.get_state("notes") == state
     assert machine.import_documents("d", [create_row("X", b"N1")], source="notes").added_count == 1
-
-
-@pytest.mark.parametrize(
-    "max_transaction_bytes",
-    [
-        session.MAX_TRANSACTION_BYTES,
-        pytest.param(
-            100,
-            marks=pytest.mark.xfail(
-                strict=True, reason="Changes beyond MAX_TRANSACTION_BYTES are committed in batches"
-            ),
-        ),
-    ],
-)
-def test_no_commit_of_a_snapshot_leaves_a_mixture(machine, monkeypatch, max_transaction_bytes):
-    def commit_and_record(*arguments):
-        result = commit_batch(*arguments)
-        states.append(machine.read_texts())
-        return result
-
-    machine.import_documents("a", create_rows(20), **SNAPSHOT)
-    states, commit_batch = [machine.read_texts()], machine.imports.commit_batch
-    monkeypatch.setattr(session, "MAX_TRANSACTION_BYTES", max_transaction_bytes)
-    monkeypatch.setattr(machine.imports, "commit_batch", commit_and_record)
-    machine.import_documents("a", rows := create_rows(25, "New.")[5:], **SNAPSHOT)
-    assert states[-1] == {row.id: row.text for row in rows}
-    assert all(state in (states[0], states[-1]) for state in states)
-
-
-@pytest.mark.parametrize("conflict_count", [1, writing.MAX_TRANSACTION_ATTEMPTS])
-def test_snapshot_ends_although_a_feed_keeps_changing_its_records(
-    machine, monkeypatch, conflict_count
-):
-    def commit_after_feed(*arguments):
-        if (number := next(numbers)) < conflict_count:
-            machine.collection.add_documents([create_row("N0", text=f"Feed {number}.")])
-        return commit_batch(*arguments)
-
-    machine.import_documents("a", create_rows(3), **SNAPSHOT)
-    numbers, commit_batch = count(), machine.imports.commit_batch
-    monkeypatch.setattr(machine.imports, "commit_batch", commit_after_feed)
-    assert machine.import_documents("a", create_rows(3, "New."), **SNAPSHOT).updated_count == 3
-    assert set(machine.read_texts().values()) == {"New."}
 
 
 @pytest.mark.parametrize("kind", [b"L", b"N", b"T"])

@@ -13,6 +13,7 @@ import pytest
 
 from fedanswer import AsyncSiloAdmin, SiloAdmin
 from fedanswer.common.errors import FedanswerError
+from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.sources import SourceSettings
 from fedanswer.member.silo.admin import importing
 from fedanswer.member.silo.admin.call import Call
@@ -37,7 +38,7 @@ def silo(tmp_path, monkeypatch):
     loop, commit_batch = asyncio.new_event_loop(), machine.imports.commit_batch
 
     def commit_unless_full(plan, *arguments):
-        if "full" in plan.ids:
+        if machine.imports._get_keys([Document("full", "-")])[0] in plan.keys:
             raise FedanswerError("storage_failed", "No space left on device")
         return commit_batch(plan, *arguments)
 

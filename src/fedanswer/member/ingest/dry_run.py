@@ -17,14 +17,14 @@ class PredictedStore:
 
     def __init__(self, store: DocumentStore, spool: Spool) -> None:
         self._store, self._spool = store, spool
-        self._entries: dict[bytes, tuple[int, int]] = {}  # The digest and offset by reference.
+        self._entries: dict[bytes, tuple[int, int]] = {}  # The digest and spool index by reference.
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._store, name)
 
     def add_plan(self, plan: BatchPlan) -> None:
-        offsets = map(self._spool.add_encoded, plan.write.encoded)
-        entries = zip(plan.digests[plan.is_written].tolist(), offsets, strict=True)
+        spool_indexes = map(self._spool.add_encoded, plan.write.encoded)
+        entries = zip(plan.digests[plan.is_written].tolist(), spool_indexes, strict=True)
         self._entries.update(zip(_split_references(plan.write.references), entries, strict=True))
 
     def find_digests(self, snapshot: Snapshot, references: Array) -> Array:
@@ -35,8 +35,8 @@ class PredictedStore:
 
     def read_by_references(self, snapshot: Snapshot, references: Array) -> list[Document | None]:
         documents = self._store.read_by_references(snapshot, references)
-        for index, (_, offset) in self._find_entries(references):
-            documents[index] = self._spool.read_change(offset)
+        for index, (_, spool_index) in self._find_entries(references):
+            [documents[index]] = self._spool.read_changes([spool_index])
         return documents
 
     def _find_entries(self, references: Array) -> list[tuple[int, tuple[int, int]]]:

@@ -32,6 +32,7 @@ from fedanswer.member.ingest.changes import (
 from fedanswer.member.ingest.possible_copies import PossibleCopies
 from fedanswer.member.ingest.recovery import Candidates, Recovery
 from fedanswer.member.ingest.resolution import Resolver
+from fedanswer.member.ingest.version_plan import describe_records
 from fedanswer.member.storage.building import compute_digests, compute_document_digests
 from fedanswer.member.storage.identity_keys import get_own_id
 from fedanswer.member.storage.retraction_items import encode_deleted_content
@@ -79,6 +80,9 @@ class BatchPlan(NamedTuple):
     write: WritePlan
     own_versions: tuple[Array, Array]
     possible_copy_ids: set[str]
+
+    def describe_records(self, is_selected: Array) -> Array:
+        return describe_records(list(compress(self.records, is_selected.tolist())))
 
 
 def plan_batch(

@@ -3,7 +3,8 @@
 import math
 import secrets
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from array import array
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack, closing
 from itertools import chain, compress
 from operator import attrgetter
@@ -45,13 +46,11 @@ from fedanswer.member.ingest.snapshot_order import SnapshotOrder, select_latest_
 from fedanswer.member.ingest.sources import SourceState, merge_settings
 from fedanswer.member.ingest.spool import Spool
 from fedanswer.member.ingest.tracker import TOKEN_BYTES, ImportTracker
+from fedanswer.member.ingest.transaction import write_transaction
 from fedanswer.member.ingest.writing import ImportWriter, ReportResult, RetractItems
 from fedanswer.member.silo.admin.messages import StartImport
 
 MAX_NAMED_IDS = 3
-# A transaction's changes are in memory several times. A snapshot with more commits in batches.
-MAX_TRANSACTION_BYTES = 120 * 2**20
-_DELETION_BYTES = 128
 _MAX_FILE_TIME_ERROR_S = 2.0  # A file system rounds its times down.
 _LOCK_POLL_INTERVAL_S = 0.1
 _CHANGES = Outcome.ADDED, Outcome.UPDATED, Outcome.DELETED
@@ -104,7 +103,8 @@ class ImportSession:
             command.is_dry_run,
         )
         self._writer.retract_items = retract_items
-        self._spools_by_id: dict[str, Spool] = {}
+        self._changes, self._new_rows = array("q"), array("q")  # Indexes of the spool.
+        self._queues_by_id: dict[str, array[int]] = {}
         self._file_rows = FileRows(tracker, source)
         self._former_keys = FormerKeys(tracker, source)
         self._deleted_count = 0
@@ -121,8 +121,7 @@ class ImportSession:
                 stack.callback(lock.release)
             self._writer.recovery = stack.enter_context(tracker.use_recovery())
             directory = tracker.collection.store.builder.directory.parent
-            self._changes = stack.enter_context(closing(Spool(directory)))
-            self._new_rows = stack.enter_context(closing(Spool(directory)))
+            self._spool = stack.enter_context(closing(Spool(directory)))
             self._keyless = KeylessReview(tracker, self._command, self._mode)
             if self._command.is_dry_run:
                 spool = stack.enter_context(closing(Spool(directory)))
@@ -235,12 +234,14 @@ class ImportSession:
         vanished_count = 0
         if not self._command.confirms_new_rows:
             vanished_count = keyless.count_vanished_rows() + int(is_copy.sum())
-        withheld_count = self._new_rows.change_count if ambiguity or vanished_count else 0
+        withheld_count = len(self._new_rows) if ambiguity or vanished_count else 0
         if withheld_count:
             absent_keys = absent_keys[~is_copy]
             writer.report_counts(ImportCounts(withheld_count=withheld_count))
-        spools = [self._changes] if withheld_count else [self._changes, self._new_rows]
-        self._apply_changes(spools, absent_keys[:0] if rejected_count or conflicts else absent_keys)
+        indexes = self._changes if withheld_count else self._changes + self._new_rows
+        self._apply_changes(
+            indexes, absent_keys[:0] if rejected_count or conflicts else absent_keys
+        )
         self._delete_former_keys(rejected_count)
         if newer_ids:
             counts = ImportCounts(superseded_count=len(newer_ids))
@@ -363,27 +364,25 @@ class ImportSession:
 
     def _find_ambiguity(self) -> str | None:
         row_count, ambiguity = self._file_rows.count_vanished_rows(), self._keyless.find_ambiguity()
-        if row_count and self._new_rows.change_count and not ambiguity:
+        if row_count and self._new_rows and not ambiguity:
             return f"the input lacks {row_count=} rows of an earlier file that it repeats"
         return ambiguity
 
-    def _apply_changes(self, spools: list[Spool], absent_keys: Array) -> None:
-        """Commit the changes of `spools`, and delete the documents of `absent_keys`."""
+    def _apply_changes(self, indexes: Iterable[int], absent_keys: Array) -> None:
+        """Commit the spool's changes at `indexes`, and delete the documents of `absent_keys`."""
         writer, store = self._writer, self._tracker.collection.store
         absent_ids = [item.id for item in store.read_by_keys(absent_keys) if not item.tombstone]
-
-        def read_batches() -> Iterator[list[Document]]:
-            return chain(*map(Spool.read_batches, spools), split_deletions(absent_ids))
-
+        deletions = chain.from_iterable(split_deletions(absent_ids))
+        indexes = chain(indexes, array("q", map(self._spool.add_change, deletions)))
         if self._is_guarded:
             self._remember_settings()
         if self._mode == "snapshot" and not self._command.is_dry_run:
             versions = self._order.latest_versions
             self._tracker.sources.update_state(self._source, snapshot_versions=versions)
-        byte_count = sum(each.byte_count for each in spools) + _DELETION_BYTES * len(absent_ids)
-        is_transaction = self._is_guarded and byte_count <= MAX_TRANSACTION_BYTES
-        if not (is_transaction and writer.write_transaction([*chain(*read_batches())])):
-            writer.write_batches(read_batches())
+        if self._is_guarded and not self._command.is_dry_run:
+            write_transaction(writer, self._spool, indexes)
+        else:
+            writer.write_batches(self._spool.read_batches(indexes))
         if not (writer.recovery and len(absent_keys)):
             return
         for name in absent_ids:  # A tombstone may equal an earlier one.
@@ -398,8 +397,8 @@ class ImportSession:
         """It still supplies the confirmed versions that it has."""
         writer, label, source = self._writer, self._command.label, self._source
         writer.rules = writer.rules._replace(is_old_snapshot=True)
-        writer.write_batches(self._changes.read_batches())
-        writer.write_batches(self._new_rows.read_batches())
+        for indexes in (self._changes, self._new_rows):
+            writer.write_batches(self._spool.read_batches(indexes))
         if writer.recovery and not self._command.is_dry_run:
             writer.recovery.old_snapshot_labels[source] = label
             writer.recovery.old_snapshot_tokens.add(writer.origin.snapshot_token)
@@ -472,10 +471,10 @@ class ImportSession:
             self._file_rows.add_changes(changes)
         is_declared = self._is_append or self._is_replay
         is_reviewed = not is_declared and keyless.needs_review(changes)
-        if not (is_guarded or is_reviewed or self._spools_by_id):
+        if not (is_guarded or is_reviewed or self._queues_by_id):
             return changes, None
         plan, immediate = self._writer.plan_changes(changes), []
-        spooled_count = self._changes.change_count + self._new_rows.change_count
+        spooled_count = len(self._changes) + len(self._new_rows)
         keyless.add_plan(changes, plan)
         replaced_ids: set[str] = set()
         if self._review:
@@ -486,15 +485,15 @@ class ImportSession:
             self._deleted_count += plan.outcomes.count(Outcome.DELETED)
         is_unchanged = plan.outcomes.count(Outcome.UNCHANGED) == len(changes)
         written = {item.id: item for item in compress(plan.records, plan.is_written.tolist())}
-        if is_unchanged and not (self._spools_by_id or replaced_ids or written):
+        if is_unchanged and not (self._queues_by_id or replaced_ids or written):
             return changes, plan
         is_different = (plan.own_versions[1] != plan.write.read_digests[: len(changes)]).tolist()
         marked_count = len(self._writer.marked_ids)
         for index, (change, outcome) in enumerate(zip(changes, plan.outcomes, strict=True)):
-            spool = self._spools_by_id.get(change.id)
+            queue = self._queues_by_id.get(change.id)
             if plan.ids[index] in replaced_ids:
-                spool = self._spools_by_id.setdefault(change.id, self._changes)
-            elif spool is None:
+                queue = self._queues_by_id.setdefault(change.id, self._changes)
+            elif queue is None:
                 # An unchanged row may still change its record's source or version.
                 is_written = outcome is Outcome.UNCHANGED and plan.ids[index] in written
                 is_written &= bool(
@@ -502,14 +501,18 @@ class ImportSession:
                 )
                 is_added = index in plan.new_indexes or index in plan.restored_indexes
                 if is_reviewed and is_added and keyless.is_suspect(change):
-                    spool = self._spools_by_id[change.id] = self._new_rows
+                    queue = self._queues_by_id[change.id] = self._new_rows
                 elif is_guarded and (outcome in _CHANGES or is_written):
-                    spool = self._spools_by_id[change.id] = self._changes
-            if spool and index in plan.marking_indexes and not self._is_id_missing(plan.ids[index]):
+                    queue = self._queues_by_id[change.id] = self._changes
+            if (
+                queue is not None
+                and index in plan.marking_indexes
+                and not self._is_id_missing(plan.ids[index])
+            ):
                 immediate.append(replace(extract_restriction(change), id=plan.ids[index]))
                 self._writer.marked_ids.update([plan.ids[index]] * (outcome is Outcome.UPDATED))
-            if spool:
-                spool.add_change(change)
+            if queue is not None:
+                queue.append(self._spool.add_change(change))
             else:
                 immediate.append(change)
         if len(self._writer.marked_ids) > marked_count:  # Other copies have those markings too.
@@ -517,7 +520,7 @@ class ImportSession:
             marked = [d for d in copies if get_marking_level(d) != UNMARKED and not d.tombstone]
             immediate += (replace(extract_restriction(item), version=b"") for item in marked)
             self._writer.marked_ids.update(item.id for item in marked)
-        is_whole = spooled_count == self._changes.change_count + self._new_rows.change_count
+        is_whole = spooled_count == len(self._changes) + len(self._new_rows)
         return immediate, plan if is_whole else None
 
     def _is_id_missing(self, document_id: str) -> bool:

@@ -24,7 +24,6 @@ from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.sources import DEFAULT_SOURCE
 from fedanswer.member.index.arrays import find_sorted, get_prefixes, pack_references
 from fedanswer.member.index.kernels.layout import Array
-from fedanswer.member.index.segment import Segment
 from fedanswer.member.index.types import (
     ANY_VERSION,
     DELETED_VERSION,
@@ -36,7 +35,6 @@ from fedanswer.member.index.types import (
 )
 from fedanswer.member.ingest.changes import (
     NO_TEXT,
-    UNMARKED,
     Rules,
     apply_change,
     get_marking_level,
@@ -53,11 +51,11 @@ from fedanswer.member.ingest.history import (
     select_chain,
 )
 from fedanswer.member.ingest.legacy_imports import BatchReplay, describe_batches, list_lost_batches
-from fedanswer.member.ingest.planning import BatchPlan
 from fedanswer.member.ingest.possible_copies import CopyState, PossibleCopies
 from fedanswer.member.ingest.recovery import Origin, Recovery, Selection
 from fedanswer.member.ingest.sources import SourceRegistry
 from fedanswer.member.ingest.upgrade_review import list_corrections
+from fedanswer.member.ingest.version_plan import DETAILS_DTYPE, VersionPlan, describe_records
 from fedanswer.member.silo.admin.messages import MAX_BATCH_DOCUMENTS, MissingImport
 from fedanswer.member.silo.ledger.entries import (
     TARGET_ENTRY_BYTES,
@@ -68,13 +66,15 @@ from fedanswer.member.silo.ledger.entries import (
 )
 from fedanswer.member.storage.building import compute_digests
 from fedanswer.member.storage.collection import Collection
-from fedanswer.member.storage.identity_keys import compute_file_digest
 
 TOKEN_BYTES = 16
 MAX_ENTRY_PAIRS = TARGET_ENTRY_BYTES // PAIR_BYTES
 UNKNOWN_SOURCE = "the imports before release 0.4.0"
 _BASELINE = Origin(None, "")
 _DELETION = Document("-", NO_TEXT, tombstone="absence")
+
+# Receives which written versions to store, and a token. It returns as `commit_write` does.
+WriteDocuments = Callable[[Array, bytes | None], Array | None]
 
 
 def _append_count(token: bytes, token_count: int) -> bytes:
@@ -103,6 +103,8 @@ class ImportTracker:
     def __init__(self, collection: Collection) -> None:
         self.collection = collection
         self.lock = threading.RLock()
+        # An import takes it before `lock`. A transaction holds it while it resolves its conflicts.
+        self.commit_lock = threading.Lock()
         self.sources = SourceRegistry(self.lock, self._add_source_value)
         self.possible_copies = PossibleCopies(self._add_source_value)
         self.has_searchable_copies = False
@@ -188,7 +190,7 @@ class ImportTracker:
                 self._recovery_user_count -= bool(recovery)
                 self._finish_recovery()
 
-    def select_versions(self, plan: BatchPlan, rules: Rules) -> Selection:
+    def select_versions(self, plan: VersionPlan, rules: Rules) -> Selection:
         with self.lock:
             if self.recovery and plan.candidates:
                 return self.recovery.select_versions(plan.candidates, rules)
@@ -196,7 +198,7 @@ class ImportTracker:
         return Selection(is_recorded, ~is_recorded, ~is_recorded)
 
     def commit_batch(
-        self, plan: BatchPlan, segments: Sequence[Segment], rules: Rules, origin: Origin
+        self, plan: VersionPlan, write_documents: WriteDocuments, rules: Rules, origin: Origin
     ) -> tuple[Selection, Array] | None:
         """Return which records were confirmed and which were blocked, or None if `plan` is stale.
 
@@ -206,7 +208,7 @@ class ImportTracker:
         with self.lock:
             selection, stored_token = self.select_versions(plan, rules), self._get_token(token)
             is_selected = (selection.is_recorded | selection.is_provisional)[plan.is_written]
-            blocked = self._store.commit_write(plan.write, segments, is_selected, stored_token)
+            blocked = write_documents(is_selected, stored_token)
             if blocked is None:
                 return None
             if stored_token:
@@ -224,9 +226,9 @@ class ImportTracker:
             is_recorded &= selection.is_recorded & ~is_blocked
             is_listed = find_sorted(np.sort(keys[is_recorded]), plan.earlier_pairs[0])[0]
             earlier_pairs = encode_pairs(*(column[is_listed] for column in plan.earlier_pairs))
-            records = list(compress(plan.records, is_recorded.tolist()))
+            details = plan.describe_records(is_recorded)
             keys, digests = keys[is_recorded], digests[is_recorded]
-            self._record_versions(keys, digests, origin, records, earlier_pairs, token)
+            self._record_versions(keys, digests, origin, details, earlier_pairs, token)
         return selection, is_blocked
 
     def find_unrecorded(self, keys: Array) -> Array:
@@ -545,31 +547,33 @@ class ImportTracker:
                 groups[item.source or DEFAULT_SOURCE].append(item)
             for source, group in groups.items():
                 digests = compute_digests(map(encode_message, group))
-                self._record_versions(self._get_keys(group), digests, Origin(source, source), group)
+                origin, details = Origin(source, source), describe_records(group)
+                self._record_versions(self._get_keys(group), digests, origin, details)
 
     def _record_versions(
         self,
         keys: Array,
         digests: Array,
         origin: Origin,
-        records: Sequence[Document] = (),
+        details: Array | None = None,
         earlier_pairs: bytes = b"",
         token: bytes = b"",
         marked_versions: Array | None = None,
     ) -> None:
-        """Add entries that count only all together. The last one has `token`, if that is set."""
-        encoded_tombstones = [encode_message(item) for item in records if item.tombstone]
+        """Add entries that count only all together. The last one has `token`, if that is set.
+
+        `details` is the result of `describe_records` for the versions.
+        """
+        details = np.zeros(len(keys), DETAILS_DTYPE) if details is None else details
+        encoded_tombstones = list(filter(None, details["tombstone"]))
         if self.recovery:
             self.recovery.add_versions(keys, digests, origin, encoded_tombstones)
         if len(self._lost_keys) or len(self._unlabeled_keys):
             self._lost_keys = np.setdiff1d(self._lost_keys, keys)
             self._unlabeled_keys = np.setdiff1d(self._unlabeled_keys, keys)
         if marked_versions is None:
-            marked = [i for i, item in enumerate(records) if get_marking_level(item) != UNMARKED]
-            marked_versions = keys[marked] ^ digests[marked]
-        files = [i for i, d in enumerate(records) if d.identity == "path" and not d.tombstone]
-        file_digests = np.array([compute_file_digest(records[i]) for i in files], np.uint64)
-        file_versions = keys[files] ^ digests[files] ^ file_digests
+            marked_versions = (keys ^ digests)[details["is_marked"]]
+        file_versions = (keys ^ digests ^ details["file_digest"])[details["file_digest"] != 0]
         size = MAX_ENTRY_PAIRS * PAIR_BYTES
         parts = zip_longest(
             _split_bytes(earlier_pairs + encode_pairs(keys, digests), size),

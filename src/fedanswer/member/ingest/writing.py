@@ -1,11 +1,11 @@
 """Commits the batches of one import in order, and reports what became of each change."""
 
-import math
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from itertools import compress
-from typing import cast
+from functools import partial
+from itertools import compress, starmap
+from typing import NamedTuple, cast
 
 import numpy as np
 
@@ -27,12 +27,12 @@ from fedanswer.member.ingest.retraction_completion import list_completing_items
 from fedanswer.member.ingest.row_cache import RowCache
 from fedanswer.member.ingest.tracker import ImportTracker
 from fedanswer.member.silo.admin.messages import MAX_BATCH_DOCUMENTS, BatchResult
+from fedanswer.member.storage.staging import StagedStore
 from fedanswer.member.storage.store import DocumentStore, WritePlan
 
 # Less is analyzed in this process: sooner than a worker could start, or for a stream.
 MAX_IN_PROCESS_IMPORT_BYTES = 2 * 2**20
 MAX_IN_PROCESS_BATCH_BYTES = 128 * 2**10
-MAX_TRANSACTION_ATTEMPTS = 3
 
 REJECTIONS = (
     Outcome.FOREIGN_KEY,
@@ -54,6 +54,16 @@ _WRITES = Outcome.ADDED, Outcome.UPDATED, Outcome.DELETED, Outcome.UNCHANGED
 
 ReportResult = Callable[[BatchResult], object]
 RetractItems = Callable[[list[str]], object]
+CommitPlan = Callable[[BatchPlan, list[Segment]], bool]  # It returns False for a stale plan.
+
+
+class BatchOutcomes(NamedTuple):
+    """What a report needs of a BatchPlan. Its `records` may lack their content."""
+
+    ids: list[str]
+    references: Array
+    outcomes: list[Outcome]
+    records: list[Document]
 
 
 class ImportWriter:
@@ -77,7 +87,7 @@ class ImportWriter:
         self.rewritten_keys: list[Array] = []  # Of each commit that changed only provenances.
         self.retract_items: RetractItems | None = None
         self.interrupt_input: Callable[[], object] = lambda: None  # After a failed commit.
-        self.predicted_store: PredictedStore | None = None
+        self.predicted_store: PredictedStore | StagedStore | None = None  # With uncommitted plans.
         self.marked_ids: set[str] = set()  # Their rows wait, and their markings have applied.
         self.possible_copy_ids: set[str] = set()  # The withheld records that it has rows of.
         self.counts = ImportCounts()
@@ -87,9 +97,10 @@ class ImportWriter:
         self._batch_count, self._lock = 0, threading.Lock()
 
     def plan_changes(self, changes: Sequence[Document]) -> BatchPlan:
-        store = cast(DocumentStore, self.predicted_store or self.tracker.collection.store)
+        store = self.tracker.collection.store
+        predicted_store = cast(DocumentStore, self.predicted_store or store)
         source, copies = self.rules.source, self.tracker.possible_copies
-        plan = plan_batch(store, changes, self.rules, self.recovery, copies)
+        plan = plan_batch(predicted_store, changes, self.rules, self.recovery, copies)
         while self.retract_items and source and not self.is_dry_run:
             rows = plan.blocked_rows
             items, ids = list_completing_items(store, changes, rows, source, self.recovery)
@@ -98,7 +109,7 @@ class ImportWriter:
             self.tracker.withhold_copies(plan.possible_copy_ids.union(ids if items else ()))
             if items:
                 self.retract_items(items)
-            plan = plan_batch(store, changes, self.rules, self.recovery, copies)
+            plan = plan_batch(predicted_store, changes, self.rules, self.recovery, copies)
         if copies.has_states:
             self.possible_copy_ids.update(filter(copies.is_withheld, plan.ids))
         if self.row_cache:
@@ -110,7 +121,17 @@ class ImportWriter:
 
     def write_plans(self, batches: Iterable[tuple[Sequence[Document], BatchPlan | None]]) -> None:
         """Each batch may come with its plan, which is replaced if it is stale."""
-        writers = (self._create_writer(changes, plan) for changes, plan in batches if changes)
+        self.run_plans(
+            (changes, partial(self._commit_plan, changes), plan)
+            for changes, plan in batches
+            if changes
+        )
+
+    def run_plans(
+        self, batches: Iterable[tuple[Sequence[Document], CommitPlan, BatchPlan | None]]
+    ) -> None:
+        """Plan and analyze the batches concurrently, and call their CommitPlan in order."""
+        writers = starmap(self._create_writer, batches)
         if self.is_dry_run:  # No commit would find a plan stale, so none may run ahead.
             for writer in writers:
                 writer.plan_write()
@@ -119,21 +140,40 @@ class ImportWriter:
         for _ in run_writers(writers, self._process_count, self.interrupt_input):
             pass
 
-    def write_transaction(self, changes: Sequence[Document]) -> bool:
-        """Commit all of `changes` at once. Return False if other imports keep changing them."""
-        if self.is_dry_run or not changes:
-            self.write_batches([changes])
-            return True
-        writer = self._create_writer(changes, None)
-        writer.remaining_attempts = MAX_TRANSACTION_ATTEMPTS
-        return all(list(self.tracker.collection.run_writers([writer], self._process_count)))
+    def _commit_plan(
+        self, changes: Sequence[Document], plan: BatchPlan, segments: list[Segment]
+    ) -> bool:
+        tracker = self.tracker
+        if isinstance(self.predicted_store, PredictedStore):
+            self.predicted_store.add_plan(plan)
+        if self.is_dry_run:
+            commit = tracker.select_versions(plan, self.rules), np.zeros(len(plan.keys), np.bool_)
+        else:
+            write = partial(tracker.collection.store.commit_write, plan.write, segments)
+            with tracker.commit_lock:
+                result = tracker.commit_batch(plan, write, self.rules, self.origin)
+            if not result:
+                return False
+            commit = result
+        outcomes = BatchOutcomes(plan.ids, plan.references, plan.outcomes, plan.records)
+        self.finish_commit(changes, outcomes, *commit)
+        return True
 
     def report_counts(self, counts: ImportCounts, **skipped_ids: list[str]) -> None:
         self._add_result(BatchResult(counts, skipped_ids))
 
-    def report_commit(
-        self, changes: Sequence[Document], plan: BatchPlan, selection: Selection, is_blocked: Array
+    def finish_commit(
+        self,
+        changes: Sequence[Document],
+        plan: BatchOutcomes,
+        selection: Selection,
+        is_blocked: Array,
     ) -> None:
+        """Update the tracker, and report what became of `changes`."""
+        if not self.is_dry_run:
+            self.tracker.follow_replay(changes)
+            if self.possible_copy_ids:  # It may have deleted or restored one.
+                self.tracker.withhold_copies()
         outcomes = self._amend_outcomes(plan, selection, is_blocked)
         for index, name in enumerate(plan.ids if self.marked_ids else ()):
             if name in self.marked_ids and outcomes[index] in (Outcome.UNCHANGED, Outcome.UPDATED):
@@ -158,17 +198,13 @@ class ImportWriter:
             skipped_ids["marking_kept"] = kept_ids
             superseded_ids = {*skipped_ids.pop("superseded", ())}.difference(kept_ids)
             skipped_ids |= {"superseded": sorted(superseded_ids)} if superseded_ids else {}
-        self.replaced_row_count += plan.replaced_row_count
-        self.new_marked_count += sum(
-            get_marking_level(changes[i]) > UNMARKED for i in plan.new_indexes
-        )
         has_withheld = self.tracker.collection.store.find_withheld_parties(plan.references)
         party_ids = [] if self.is_dry_run else compress(plan.ids, has_withheld.tolist())
         result = BatchResult(counts, skipped_ids, list(dict.fromkeys(party_ids)))
         self._add_result(result)
 
     def _amend_outcomes(
-        self, plan: BatchPlan, selection: Selection, is_blocked: Array
+        self, plan: BatchOutcomes, selection: Selection, is_blocked: Array
     ) -> list[Outcome]:
         """Account for what the recovery, and the retractions since `plan`, have kept out."""
         for item in compress(plan.records if self.unconfirmed_ids else (), selection.is_recorded):
@@ -187,15 +223,20 @@ class ImportWriter:
             self.counts = ImportCounts(*map(sum, zip(self.counts, result.counts, strict=True)))
             self._report_result(result)
 
-    def _create_writer(self, changes: Sequence[Document], plan: BatchPlan | None) -> "_BatchWriter":
+    def _create_writer(
+        self, changes: Sequence[Document], commit_plan: CommitPlan, plan: BatchPlan | None
+    ) -> "_BatchWriter":
         is_whole = not self._batch_count and len(changes) < MAX_BATCH_DOCUMENTS
         self._batch_count += 1
         byte_limit = MAX_IN_PROCESS_IMPORT_BYTES if is_whole else MAX_IN_PROCESS_BATCH_BYTES
-        return _BatchWriter(self, changes, plan, byte_limit)
+        return _BatchWriter(self, changes, commit_plan, plan, byte_limit)
 
 
 def _list_kept_markings(
-    changes: Sequence[Document], plan: BatchPlan, outcomes: list[Outcome], withheld_ids: set[str]
+    changes: Sequence[Document],
+    plan: BatchOutcomes,
+    outcomes: list[Outcome],
+    withheld_ids: set[str],
 ) -> list[str]:
     """Return the records whose last row is not older than they are, but is less marked."""
     records = {d.id: d for d in plan.records if d.is_restricted or d.type == "sar"}
@@ -217,12 +258,13 @@ class _BatchWriter:
         self,
         owner: ImportWriter,
         changes: Sequence[Document],
+        commit_plan: CommitPlan,
         plan: BatchPlan | None,
         byte_limit: float,
     ) -> None:
         self.max_in_process_bytes = byte_limit
         self.is_trivial = plan is not None and not plan.write.encoded
-        self.remaining_attempts = math.inf
+        self._commit_plan = commit_plan
         self._owner, self._changes, self._first_plan = owner, changes, plan
         self._rewrite_count = 0
 
@@ -238,24 +280,15 @@ class _BatchWriter:
         rewritten_keys = self._owner.rewritten_keys[self._rewrite_count :]
         return bool(rewritten_keys and np.isin(self._plan.keys, np.hstack(rewritten_keys)).any())
 
-    def commit_write(self, segments: Sequence[Segment]) -> bool | None:
-        owner, plan, tracker = self._owner, self._plan, self._owner.tracker
-        if owner.is_dry_run:
-            commit = tracker.select_versions(plan, owner.rules), np.zeros(len(plan.keys), np.bool_)
-            if owner.predicted_store:
-                owner.predicted_store.add_plan(plan)
-        elif not self._has_stale_provenance() and (
-            result := tracker.commit_batch(plan, segments, owner.rules, owner.origin)
-        ):
-            commit = result
-            is_rewritten = plan.is_written & np.isin(plan.digests, plan.write.read_digests)
-            if is_rewritten.any():
-                owner.rewritten_keys.append(plan.keys[is_rewritten])
-            tracker.follow_replay(self._changes)
-            if owner.possible_copy_ids:  # It may have deleted or restored one.
-                tracker.withhold_copies()
-        else:
-            self.remaining_attempts -= 1
-            return None if self.remaining_attempts else False
-        owner.report_commit(self._changes, plan, *commit)
+    def commit_write(self, segments: list[Segment]) -> bool | None:
+        owner, plan = self._owner, self._plan
+        if self._has_stale_provenance() or not self._commit_plan(plan, segments):
+            return None
+        is_rewritten = plan.is_written & np.isin(plan.digests, plan.write.read_digests)
+        if is_rewritten.any() and not owner.is_dry_run:
+            owner.rewritten_keys.append(plan.keys[is_rewritten])
+        owner.replaced_row_count += plan.replaced_row_count
+        owner.new_marked_count += sum(
+            get_marking_level(self._changes[i]) > UNMARKED for i in plan.new_indexes
+        )
         return True

@@ -39,8 +39,11 @@ class BatchWriter(Protocol[T_co]):
 
     def plan_write(self) -> WritePlan: ...
 
-    def commit_write(self, segments: Sequence[Segment]) -> T_co | None:
-        """Commit the last plan, or return None if it is stale."""
+    def commit_write(self, segments: list[Segment]) -> T_co | None:
+        """Commit the last plan, or return None if it is stale.
+
+        The files of the uncommitted segments that it leaves in `segments` are removed.
+        """
 
 
 class Importer:
@@ -71,6 +74,8 @@ class Importer:
                 segments.extend(
                     self._build_segments(plan, writer.max_in_process_bytes, process_count)
                 )
+                for segment in segments:
+                    segment.load_index()
                 if predecessor:
                     predecessor.result()
                 if (result := writer.commit_write(segments)) is not None:

@@ -62,6 +62,10 @@ def choose_merge(sizes: Sequence[float], is_idle: bool) -> list[int]:
     return []
 
 
+def has_merge_backlog(sizes: Sequence[float]) -> bool:
+    return sum(size < _MAX_INTERMEDIATE_SIZE for size in sizes) > MAX_UNMERGED_SEGMENTS
+
+
 def measure_sizes(views: Sequence[SegmentView], collection: Sequence[SegmentView]) -> list[float]:
     """Return the live part of each of `views`, as a share of a segment's limit in `collection`."""
     byte_limit = MAX_SEGMENT_SHARE * sum(len(view.segment.content) for view in collection)
@@ -124,8 +128,7 @@ class Merger:
         while not self._has_failed:
             with self._claims_lock:
                 sizes = self._measure_sizes(self._list_unclaimed_views())
-            count = sum(size < _MAX_INTERMEDIATE_SIZE for size in sizes)
-            if count <= MAX_UNMERGED_SEGMENTS or self._stopped.is_set():
+            if not has_merge_backlog(sizes) or self._stopped.is_set():
                 return
             if not self._slots_lock.locked() and self._slots.acquire(blocking=False):
                 sources = self._claim_sources(is_idle=False)

@@ -235,10 +235,8 @@ class DocumentStore:
         """Add the selected documents of `segments`, which hold those of `plan` in order.
 
         Return which ones a retraction has blocked meanwhile. If another write has made `plan`
-        stale, return None and commit nothing.
+        stale, return None and commit nothing. The caller has loaded the segments' indexes.
         """
-        for segment in segments:
-            segment.load_index()
         with self._lock:
             snapshot, is_blocked = self.snapshot, np.zeros(len(plan.encoded), np.bool_)
             digests = self.find_digests(snapshot, plan.read_references)
@@ -248,15 +246,31 @@ class DocumentStore:
                 is_stale &= ~self.retractions.find_blocked(plan.read_references)
             if is_stale.any():
                 return None
-            is_written = is_selected & ~is_blocked
-            locations, _ = self.find_documents(snapshot, plan.references)
-            locations[~is_written] = ABSENT
-            _inherit_times(snapshot, locations, segments)
-            deletions = _group_locations(snapshot, locations[locations != ABSENT])
-            if segments or token:
-                commit = Commit(deletions=deletions, import_token=token)
-                self._apply_commit(commit, segments, is_written, is_import=True)
+            self._add_segments(segments, plan.references, is_selected & ~is_blocked, token)
         return is_blocked
+
+    def commit_views(
+        self, views: Sequence[SegmentView], is_current: Callable[[], bool], token: bytes | None
+    ) -> bool:
+        """Add the live documents of the new `views`, if `is_current` holds under the lock."""
+        references = list_references(views)
+        is_live = np.concatenate([np.empty(0, np.bool_), *(view.is_live for view in views)])
+        with self._lock:
+            if not is_current():
+                return False
+            self._add_segments([view.segment for view in views], references, is_live, token)
+        return True
+
+    def _add_segments(
+        self, segments: Sequence[Segment], references: Array, is_written: Array, token: bytes | None
+    ) -> None:
+        locations, _ = self.find_documents(snapshot := self.snapshot, references)
+        locations[~is_written] = ABSENT
+        _inherit_times(snapshot, locations, segments)
+        deletions = group_locations(snapshot, locations[locations != ABSENT])
+        if segments or token:
+            commit = Commit(deletions=deletions, import_token=token)
+            self._apply_commit(commit, segments, is_written, is_import=True)
 
     def retract_documents(
         self,
@@ -572,19 +586,18 @@ class DocumentStore:
         """Check every live document, because a crash or damage can have lost its deletion."""
         # `find_documents` would read index columns, which may be corrupt until they are rebuilt.
         views = self.snapshot.views
-        stored = [view.segment.columns.references.reshape(-1, 3) for view in views]
-        references = np.concatenate([pack_references([]), *stored])
+        references = list_references(views)
         is_live = np.concatenate([np.empty(0, np.bool_), *(view.is_live for view in views)])
         retracted = self.retractions.find_retracted_indexes(references)
         retracted = retracted[is_live[retracted]]
-        offsets = compute_offsets(list(map(len, stored)))
+        offsets = compute_offsets([view.segment.document_count for view in views])
         view_indexes = np.searchsorted(offsets, retracted, "right") - 1
         self._delete_documents(view_indexes << 32 | (retracted - offsets[view_indexes]))
 
     def _delete_documents(self, locations: Array) -> None:
         """The catalog may fail or lose this: each start applies the ledger's retractions."""
         try:
-            if deletions := _group_locations(self.snapshot, locations[locations != ABSENT]):
+            if deletions := group_locations(self.snapshot, locations[locations != ABSENT]):
                 commit = Commit(deletions=deletions, is_synced=False)
                 self.snapshot = self._create_snapshot(commit, [])
                 self.changed.set()
@@ -682,7 +695,14 @@ def _inherit_times(snapshot: Snapshot, locations: Array, segments: Sequence[Segm
         segment.inherited_times[:], inherited_times = np.split(inherited_times, count)
 
 
-def _group_locations(snapshot: Snapshot, locations: Array) -> dict[str, Array]:
+def list_references(views: Sequence[SegmentView]) -> Array:
+    """Return the packed references of `views`, with those of deleted documents."""
+    references = (view.segment.columns.references.reshape(-1, 3) for view in views)
+    return np.concatenate([pack_references([]), *references])
+
+
+def group_locations(snapshot: Snapshot, locations: Array) -> dict[str, Array]:
+    """Return the documents of `locations` by the name of their segment."""
     indexes = locations >> 32
     return {
         snapshot.views[index].segment.name: locations[indexes == index] & INDEX_MASK
