@@ -184,8 +184,9 @@ def test_open_pipe_updates_the_possible_copies(machine, retract_first_table):
     assert [machine.imports.possible_copies.stored_ids for _ in run] == [[], [name]]
 
 
+@pytest.mark.parametrize("is_dry_run", [False, True])
 def test_confirmation_of_new_rows_releases_no_possible_copy(
-    machine, import_file, retract_first_table
+    machine, import_file, retract_first_table, is_dry_run
 ):
     texts = retract_first_table(*(tables := DOUBTFUL_TABLES["named_party"]))
     table = f"{tables[1]}A wire left.,48392012\n"
@@ -196,7 +197,7 @@ def test_confirmation_of_new_rows_releases_no_possible_copy(
     assert machine.list_skipped_ids("possible_copy") == list(texts)
     table = f"{tables[1]}A card was lost.,48392013\n"
     with expect_error("confirmation_required"):
-        import_file("b.csv", table, source="second")
+        import_file("b.csv", table, source="second", is_dry_run=is_dry_run)
     new_texts = import_file("b.csv", table, source="second", confirms_new_rows=True)
     assert ([*new_texts.values()], read_withheld(machine)) == (["A card was lost."], texts)
     import_file("b.csv", table, source="second")

@@ -194,6 +194,38 @@ def test_dry_run_predicts_an_import_whose_keys_recur(machine, seed):
             assert run_import(mode=mode) == prediction
 
 
+@pytest.mark.parametrize(
+    ("modes", "expected_mode"),
+    [
+        (["upsert"], "upsert"),
+        (["append", None], "append"),
+        ([None], None),
+        (["snapshot", "upsert", None], "upsert"),
+        (["snapshot", "upsert"], "snapshot"),
+        (["snapshot", None], "snapshot"),
+    ],
+)
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_snapshot_leaves_the_mode_on_which_a_job_relies(machine, modes, expected_mode, loses_disk):
+    for mode in modes:
+        machine.import_documents("a", create_rows(3), source="notes", mode=mode)
+    if loses_disk:
+        machine.replace_disk()
+    for _ in range(2):
+        machine.import_documents("b", create_rows(3), **SNAPSHOT)
+    assert machine.imports.sources.get_state("notes").settings.mode == expected_mode
+    counts = machine.import_documents("a", create_rows(1), source="notes")
+    assert counts.deleted_count == 2 * (expected_mode == "snapshot")
+
+
+def test_source_that_required_a_mode_remembers_its_snapshot(machine, import_file):
+    import_file("a.csv", format_export([1, 2]), source="notes")
+    with expect_error("mode_required"):
+        import_file("a.csv", format_export([1, 3]), source="notes")
+    import_file("a.csv", format_export([1, 3]), **SNAPSHOT)
+    assert len(import_file("a.csv", format_export([1, 4]), source="notes")) == 2
+
+
 def format_export(numbers):
     return "Date,Notes\n" + "".join(f"2026-03-01,Alert {number}.\n" for number in numbers)
 

@@ -48,6 +48,9 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     `marking_causes` are defined in `marking_causes.py`. `marking_version` is the version that set
     the marking, and `text_version` that of the last complete row. None is the record's own version.
     If `is_from_feed`, no snapshot has had that version. `table_name` is that of a change event.
+
+    An `event` is Debezium's read of a table, or a streamed change. A read replaced the version
+    `replaced_version`. `read_version` is that of the last read, once a change has replaced it.
     """
 
     marking_causes: tuple[str, ...] = ()
@@ -56,6 +59,9 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     is_from_feed: bool = False
     table_name: str = ""
     message_id: str = ""  # Of a message whose ID is derived, because its Message-ID recurs.
+    event: Literal["read", "change"] | None = None
+    replaced_version: bytes = b""
+    read_version: bytes = b""
 
 
 NO_PROVENANCE = Provenance()

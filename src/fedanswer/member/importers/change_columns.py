@@ -9,7 +9,7 @@ from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from enum import Enum, auto
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 from urllib.parse import unquote
 
 from fedanswer.common.protocol.document import COUNTER_VERSION, POSITION_VERSION, TIME_VERSION
@@ -119,6 +119,7 @@ class ChangeColumns(NamedTuple):
     is_event: bool  # A row is a change, and not the state of a record.
     has_commit_version: bool  # The version is that of the change, and no column of the record.
     binlog_indexes: list[int]  # Of BINLOG_NAMES, or empty.
+    event_index: int | None  # Of Debezium's operation, if the version is that of its event.
 
     def list_indexes(self) -> list[int]:
         flags = [*self.deletion_flags, *self.operations, *self.coded_operations, *self.update_flags]
@@ -144,6 +145,11 @@ class ChangeColumns(NamedTuple):
             return Operation.DELETE
         is_update |= any(name in _POSTIMAGES for name in names)
         return Operation.AFTER_IMAGE if is_update else Operation.WRITE
+
+    def read_event(self, cells: Sequence[object]) -> Literal["read", "change"] | None:
+        if self.event_index is None:
+            return None
+        return "read" if cells[self.event_index] == "r" else "change"
 
     def read_version(self, cells: Sequence[object], date_order: RecordDateOrder | None) -> bytes:
         """Return a `Document.version`, which is empty for an empty cell."""
@@ -235,8 +241,15 @@ def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> Chan
         if cell in (f"__source_{name}", f"__{name}")
     ]
     binlog *= len(binlog) == len(BINLOG_NAMES)
+    events = (index for index, cell in enumerate(header) if cell == "__op" and has_commit_version)
     return ChangeColumns(
-        version_index, version_kind, *columns, is_event, has_commit_version, binlog
+        version_index,
+        version_kind,
+        *columns,
+        is_event,
+        has_commit_version,
+        binlog,
+        next(events, None),
     )
 
 

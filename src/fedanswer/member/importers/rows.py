@@ -207,6 +207,8 @@ def _add_provenance(
     if any(marking):
         causes = list_row_causes(columns.layout, columns.header, cells, marking)
         change = update_provenance(change, marking_causes=causes)
+    if event := columns.changes.read_event(cells):
+        change = update_provenance(change, event=event)
     # A declared key identifies a record in all tables.
     if columns.changes.table_indexes and "id" not in dict(source.options.column_map):
         parts = (str(cells[index]) for index in columns.changes.table_indexes if cells[index])

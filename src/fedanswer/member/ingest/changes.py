@@ -153,7 +153,25 @@ def get_marking_level(document: Document | None) -> int:
 
 def compare_versions(change: Document, stored: Document) -> int | None:
     """Return the sign of their difference, or None if they have no order."""
-    return _compare_values(change.version, stored.version)
+    order = _compare_values(change.version, stored.version)
+    if change.provenance.event and order is not None:
+        if _repeats_read(change, stored):
+            return -1
+        if _follows_read(change, stored):
+            return 1
+    return order
+
+
+def _follows_read(change: Document, stored: Document) -> bool:
+    """A read has the position of its start, or its own time. A later commit may have less."""
+    if (change.provenance.event, stored.provenance.event) != ("change", "read"):
+        return False
+    return _compare_values(change.version, stored.provenance.replaced_version) in (1, None)
+
+
+def _repeats_read(change: Document, stored: Document) -> bool:
+    order = _compare_values(change.version, stored.provenance.read_version)
+    return change.provenance.event == "read" and order in (-1, 0)
 
 
 def _compare_values(version: bytes, other: bytes) -> int | None:
@@ -335,6 +353,8 @@ def _restrict_record(stored: Document | None, change: Document, rules: Rules) ->
     if rules.source is None and change.provenance.marking_causes and stored.identity != "legacy":
         return _hide_record(stored, change)  # `change` is the marking of another source's copy.
     result = replace(_add_causes(stored, causes), version=change.version or stored.version)
+    if change.version:
+        result = update_provenance(result, event=change.provenance.event)
     result = _set_part_versions(
         result, marking_version=result.version, text_version=_get_text_version(stored)
     )
@@ -349,13 +369,25 @@ def _set_origin(record: Document, stored: Document | None, rules: Rules) -> Docu
     if record.version == stored.version:
         is_from_feed &= stored.provenance.is_from_feed
     table_name = record.provenance.table_name or stored.provenance.table_name
-    return update_provenance(record, is_from_feed=is_from_feed, table_name=table_name)
+    record = update_provenance(record, is_from_feed=is_from_feed, table_name=table_name)
+    return _set_read_versions(record, stored)
+
+
+def _set_read_versions(record: Document, stored: Document) -> Document:
+    was_read = stored.provenance.event == "read"
+    if record.provenance.event != "read":
+        version = stored.version if was_read else stored.provenance.read_version
+        return update_provenance(record, replaced_version=b"", read_version=version)
+    is_same = was_read and record.version == stored.version
+    version = stored.provenance.replaced_version if is_same else stored.version
+    return update_provenance(record, replaced_version=version, read_version=b"")
 
 
 def _apply_older_change(stored: Document, change: Document) -> tuple[Outcome, Document]:
     """A later version that had only a placeholder takes the text of the last row before it."""
     text_version = _get_text_version(stored)
     is_later_text = not text_version or _compare_values(change.version, text_version) == 1
+    is_later_text &= not _repeats_read(change, stored)
     if stored.tombstone or change.tombstone or change.keeps_text or not is_later_text:
         return Outcome.SUPERSEDED, stored
     result = _add_causes(replace(stored, text=change.text), list_causes(change))
@@ -448,7 +480,9 @@ def _lifts_cause(cause: str, stored: Document, row: Document, rules: Rules) -> b
     if rules.mode == "append" and stored.source == rules.source and not stored.tombstone:
         return False
     version = _get_marking_version(stored)
-    if version and not row.resets_version and _compare_values(row.version, version) != 1:
+    is_newer = _compare_values(row.version, version) == 1
+    is_newer |= version == stored.version and compare_versions(row, stored) == 1
+    if version and not (row.resets_version or is_newer):
         return False
     return is_cause_shown(cause, row) or (cause[1:] == CONTAINER and rules.mode == "snapshot")
 

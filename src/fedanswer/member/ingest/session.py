@@ -83,9 +83,7 @@ class ImportSession:
             raise UsageError("invalid_option", f"{source=} is reserved for earlier releases")
         state = tracker.sources.get_state(source) or SourceState()
         self._settings = self._remembered = merge_settings(state.settings, command.settings)
-        if (
-            not command.source
-        ):  # Such a command deletes nothing and rejects no row, unless it says so.
+        if not command.source:  # It deletes nothing and rejects no row, unless it says so.
             self._settings = command.settings
             changes = replace(command.settings, max_deleted_percent=None, reader_options=None)
             self._remembered = merge_settings(state.settings, changes)
@@ -154,12 +152,19 @@ class ImportSession:
                 self._tracker.withhold_copies()
 
     def _remember_settings(self) -> None:
-        sources, source = self._tracker.sources, self._source
-        if not self._command.is_dry_run:
-            times = {} if sources.get_state(source) else {"updated_at_s": time.time()}
-            sources.update_state(source, settings=self._remembered, **times)
-            if self._mode == "snapshot" and self._command.source:
-                sources.update_state(source, has_snapshots=True)
+        """A snapshot must not make a job that passes only changes, and no mode, delete the rest."""
+        sources, source, command = self._tracker.sources, self._source, self._command
+        if command.is_dry_run:
+            return
+        state, settings = self._get_state(), self._remembered
+        is_replaceable = state.is_mode_replaceable or state.settings.mode == "snapshot"
+        if command.source and len(self._source_keys) and state.updated_at_s and not is_replaceable:
+            settings = replace(settings, mode=state.settings.mode)
+        is_replaceable &= bool(command.settings.mode)
+        times = {} if state.updated_at_s else {"updated_at_s": time.time()}
+        sources.update_state(source, settings=settings, is_mode_replaceable=is_replaceable, **times)
+        if self._mode == "snapshot" and command.source:
+            sources.update_state(source, has_snapshots=True)
 
     def load_known_rows(self) -> Array | None:
         """Return the rows that the readers may skip, or None if their hashes are of no use."""
@@ -231,10 +236,10 @@ class ImportSession:
         # A new row may also be the edit of a possible copy.
         copy_ids = self._tracker.possible_copies.stored_ids
         is_copy = np.isin(absent_keys, self._get_keys(copy_ids))
-        vanished_count = 0
-        if not self._command.confirms_new_rows:
-            vanished_count = keyless.count_vanished_rows() + int(is_copy.sum())
-        withheld_count = len(self._new_rows) if ambiguity or vanished_count else 0
+        vanished_count = keyless.count_vanished_rows() + int(is_copy.sum())
+        needs_confirmation = bool(vanished_count and self._new_rows)
+        is_unconfirmed = needs_confirmation and not self._command.confirms_new_rows
+        withheld_count = len(self._new_rows) if ambiguity or is_unconfirmed else 0
         if withheld_count:
             absent_keys = absent_keys[~is_copy]
             writer.report_counts(ImportCounts(withheld_count=withheld_count))
@@ -260,6 +265,8 @@ class ImportSession:
             )
             raise FedanswerError("stale_snapshot", message)
         if ambiguity and withheld_count:
+            if not self._command.is_dry_run:
+                self._tracker.sources.update_state(self._source, is_mode_replaceable=True)
             message = (
                 f"row_count={withheld_count} new rows without a key were not imported. They may be "
                 f"edits of stored rows, because {ambiguity}. Name the key with --column id=COLUMN, "
@@ -268,8 +275,8 @@ class ImportSession:
             )
             raise FedanswerError("mode_required", message)
         self._record_completion(rejected_count, withheld_count)
+        self._review_possible_copies(needs_confirmation)
         if withheld_count:
-            self._reset_possible_copies()
             message = (
                 f"row_count={withheld_count} new rows wait, because the input lacks "
                 f"row_count={vanished_count} retracted records, and a new row may be one of "
@@ -277,7 +284,6 @@ class ImportSession:
                 "source, and then repeat the import with --confirm-new-rows."
             )
             raise FedanswerError("confirmation_required", message)
-        self._review_possible_copies()
         if len(absent_keys) and rejected_count:
             message = (
                 f"document_count={len(absent_keys)} documents that the snapshot lacks were not "
@@ -317,15 +323,7 @@ class ImportSession:
         get_reference = self._tracker.collection.get_reference
         return get_prefixes(pack_references(map(get_reference, document_ids)))
 
-    def _reset_possible_copies(self) -> None:
-        """The next confirmation answers this import's question, so it must release no copy."""
-        copies = self._tracker.possible_copies
-        if not self._command.is_dry_run:
-            with self._tracker.lock:
-                ids = filter(copies.is_withheld, self._writer.possible_copy_ids)
-                copies.set_states(ids, CopyState.WITHHELD)
-
-    def _review_possible_copies(self) -> None:
+    def _review_possible_copies(self, has_other_question: bool) -> None:
         """A confirmation releases only the rows that an import without one has named.
 
         So neither a job that always confirms, nor the answer to another question, releases any.
@@ -337,7 +335,9 @@ class ImportSession:
             store = tracker.collection.store
             stored = store.read_by_ids(store.snapshot, self._writer.possible_copy_ids).values()
             ids = {d.id for d in stored if copies.is_withheld(d.id) and not d.tombstone}
-            if command.confirms_new_rows:
+            if has_other_question:  # This or the next confirmation answers it.
+                copies.set_states(() if command.is_dry_run else ids, CopyState.WITHHELD)
+            elif command.confirms_new_rows:
                 confirmed_ids = {n for n in ids if copies.get_state(n) is CopyState.REPORTED}
                 ids -= confirmed_ids
                 if not command.is_dry_run:

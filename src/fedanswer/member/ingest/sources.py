@@ -27,6 +27,8 @@ class SourceState(msgspec.Struct, frozen=True, omit_defaults=True):
     feed_versions: tuple[bytes, ...] = ()  # The same for the other imports.
     exported_at_s: float = 0.0  # When the newest input outside a recovery was written.
     table_names: tuple[str, ...] = ()  # Of the change events that have had a text.
+    # No job relies on its mode: each import since `snapshot` or `mode_required` has named one.
+    is_mode_replaceable: bool = False
 
     @property
     def due_at_s(self) -> float:

@@ -97,6 +97,8 @@ def _find_recovery_blocker(silo: Silo) -> Blocker | None:
         return Blocker("recovering", "disk", "free disk space")
     if error := silo.release_log.write_error:
         return Blocker("recovering", "disk", f"a release log that it can write ({error.strerror})")
+    if silo.imports.has_searchable_copies:
+        return Blocker("recovering", "disk", "a disk on which it can restrict possible copies")
     if not silo.recovered.is_set():
         if cause := silo.ledger.incomplete_cause:
             return Blocker("recovering", "ledger", f"its complete ledger: {cause}")
