@@ -11,8 +11,10 @@ from msgspec.structs import replace
 from fedanswer.common.protocol.document import NO_PROVENANCE, Deletion, Document
 from fedanswer.member.importers import ImportOptions, RejectedRow, read_documents
 from fedanswer.member.importers.records import parse_records
+from tests.answering.test_grades import MATCH
 from tests.importers import writers
 from tests.ingest.test_lifting import PLACEHOLDER, TEXT, format_rows
+from tests.ingest.test_searched_columns import check_grades
 
 TIME_MS = 1_773_480_600_000
 DECIMAL = {"type": "bytes", "name": "org.apache.kafka.connect.data.Decimal"}
@@ -266,10 +268,12 @@ def test_undecodable_event_is_rejected(tmp_path):
     assert codes == ["invalid_document"] * 3 + ["unsupported_format"]
 
 
-@pytest.mark.xfail(strict=True, reason="Without a schema or padding, base64 looks like any text")
-def test_decimal_of_six_bytes_without_a_schema_is_rejected(tmp_path):
-    event = create_event(None, {"id": 1, "text": TEXT, "account": encode_decimal(5820417731002)})
-    assert read_directory(tmp_path, {"a.jsonl": format_lines(event)}) == ["invalid_document"]
+@pytest.mark.parametrize("account", [5820417, 5820417731002, 58204177310025820417])
+def test_decimal_without_a_schema_or_padding_is_found(machine, import_file, account):
+    rows = {"id": 1, "account": encode_decimal(account)}, {"id": 2, "account": "AB12CD34"}
+    import_file("a.jsonl", format_lines(*(create_event(None, r | {"text": TEXT}) for r in rows)))
+    assert machine.rejected_count == 0
+    check_grades(machine, (f"account {account}", MATCH), ("account AB12CD34", MATCH))
 
 
 @pytest.mark.parametrize("factor", [1, 10**3, 10**6])

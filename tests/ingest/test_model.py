@@ -627,7 +627,7 @@ def confirm_every_version(self, candidates, rules):
 
 
 def commit_in_batches(writer, spool, indexes):
-    writer.write_batches(spool.read_batches(indexes))
+    writer.write_batches(spool.read_changes([index]) for index in indexes)
 
 
 def block_nothing(self):

@@ -300,12 +300,7 @@ def test_privileged_file_does_not_restrict_the_path_that_it_left(import_snapshot
     assert import_snapshot({"a.txt": OTHER, "privileged/b.txt": SECRET}) == {"a.txt": OTHER}
 
 
-EXACT_TEXT_ONLY = pytest.mark.xfail(strict=True, reason="The ledger has no digest of a row's words")
-
-
-@pytest.mark.parametrize(
-    "name", ["respaced_file", "page", pytest.param("row", marks=EXACT_TEXT_ONLY)]
-)
+@pytest.mark.parametrize("name", ["respaced_file", "page", "row", "row_with_field"])
 def test_retraction_during_a_recovery_reaches_a_copy(machine, import_snapshot, name):
     files = dict([COPIES[name]]) | {"other.txt": OTHER}
     import_snapshot(files | {"a.txt": OTHER})
@@ -313,6 +308,15 @@ def test_retraction_during_a_recovery_reaches_a_copy(machine, import_snapshot, n
     machine.replace_disk()
     machine.retract_documents(["a.txt"])
     assert (import_snapshot(files), machine.is_complete) == ({"other.txt": OTHER}, True)
+
+
+@pytest.mark.xfail(strict=True, reason="The ledger has no digest of a row's words")
+def test_retraction_of_a_row_during_a_recovery_reaches_a_copy(machine, import_snapshot):
+    files = {"b.txt": SECRET, "other.txt": OTHER}
+    import_snapshot(files | {"a.csv": f"id,text\nN7,{SECRET}\n"})
+    machine.replace_disk()
+    machine.retract_documents(["N7"])
+    assert import_snapshot(files) == {"other.txt": OTHER}
 
 
 def test_former_path_of_a_retracted_file_can_be_used_again(machine, import_snapshot):

@@ -1,5 +1,6 @@
 """Qualifiers and inferred dates are searched, although they identify no record."""
 
+from datetime import date, timedelta
 from itertools import permutations
 
 import pytest
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from fedanswer.member.importers import read_documents
 from tests.answering.test_grades import ABSENT, LISTED, MATCH, list_wrong_grades
+from tests.index.support import find_ids
 
 HEADER = "Customer Name,DOB,Address,City,State,Login IP,Alert Date,Notes\n"
 ROWS = (
@@ -99,7 +101,35 @@ def test_placeholder_rules_out_no_holder(machine, import_file, day):
     check_grades(machine, ("Fay Thornton DOB 03/14/1974", LISTED), ("46 Main St Apt 4", LISTED))
 
 
-@pytest.mark.xfail(strict=True, reason="Rows with one derived ID keep only their latest date")
-def test_earlier_date_of_rows_with_one_derived_id(machine, import_file):
-    import_file("alerts.csv", HEADER + "".join(ROWS), mode="snapshot")
-    check_grades(machine, ("Fay Thornton before February 2026", LISTED))
+@pytest.mark.parametrize("rows", list(permutations(ROWS)))
+def test_earlier_date_of_rows_with_one_derived_id(machine, import_file, rows):
+    for index, row in enumerate(rows):
+        import_file(f"{index}.csv", HEADER + row, mode="append")
+    check_grades(
+        machine,
+        ("Fay Thornton before February 2026", LISTED),
+        ("Fay Thornton in March 2026", LISTED),
+        ("IP 203.0.113.7 in June 2026", MATCH),
+        ("Fay Thornton in April 2026", ABSENT),
+        ("Fay Thornton before 2026", ABSENT),
+    )
+
+
+def format_daily_rows(text, day_count):
+    days = (date(2026, 1, 1) + timedelta(number) for number in range(day_count))
+    return "Account,Alert Date,Notes\n" + "".join(f"48392011,{day},{text}\n" for day in days)
+
+
+@pytest.mark.parametrize(("sentence_count", "expected_count"), [(1, 23), (2000, 1)])
+def test_repetitions_of_a_row_are_bounded(machine, import_file, sentence_count, expected_count):
+    import_file("a.csv", format_daily_rows("Velocity rule hit. " * sentence_count, 365))
+    [document] = machine.read_documents().values()
+    assert len(document.earlier_dates) == expected_count
+    assert document.earlier_dates[-1] == date(2026, 1, 1)
+    assert find_ids(machine.collection, "velocity") == [document.id]
+
+
+@pytest.mark.xfail(strict=True, reason="A record keeps the first and last date of each month")
+def test_date_between_two_others_of_its_month(machine, import_file):
+    import_file("a.csv", format_daily_rows("Velocity rule hit.", 3))
+    assert find_ids(machine.collection, "velocity", since=date(2026, 1, 2), until=date(2026, 1, 2))

@@ -1,7 +1,7 @@
 """A member's document, as imported into its silo."""
 
 import re
-from datetime import datetime
+from datetime import date, datetime, timedelta
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
@@ -131,6 +131,7 @@ class Document(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     qualifiers: tuple[tuple[int, Field], ...] = ()
     inferred_date: datetime | None = None  # For date filters, if there is no `created_at`.
     is_before_image: bool = False
+    earlier_dates: tuple[date, ...] = ()  # Of other rows with this ID, in descending order.
 
     def __repr__(self) -> str:
         return f"Document(id={self.id!r})"
@@ -170,6 +171,10 @@ class Restriction(msgspec.Struct, frozen=True, gc=False):
 
 Change = Document | Deletion | Restriction
 ChangeT = TypeVar("ChangeT", Document, Deletion, Restriction)
+
+
+def get_utc_date(time: datetime) -> date:
+    return (time - (time.utcoffset() or timedelta())).date()
 
 
 def update_provenance(change: ChangeT, **values: Any) -> ChangeT:

@@ -22,6 +22,8 @@ _NANOSECONDS_BY_TYPE = {
 }
 _MAX_DECIMAL_LENGTH = 1000  # Of its base64 form, and of its scale.
 PADDED_BASE64 = re.compile(r"(?:[A-Za-z\d+/]{4}){0,4}[A-Za-z\d+/]{2}[A-Za-z\d+/=]=")
+# The first character of a positive number's encoding is one of the first 32.
+_UNPADDED_BASE64 = re.compile(r"[A-Za-f][A-Za-z0-9+/]{3}(?:[A-Za-z0-9+/]{4}){0,2}")
 
 
 class Row(NamedTuple):
@@ -113,6 +115,11 @@ def _decode_value(value: Any, schema: dict[str, Any]) -> Any:
     except OverflowError:  # PostgreSQL's `infinity`.
         return None
     return (time.date() if type_name in _DATE_TYPES else time).isoformat()
+
+
+def decode_unpadded_integer(text: str) -> str | None:
+    """Return the digits that `text` has if it is a decimal of 3, 6 or 9 bytes without a scale."""
+    return _decode_decimal(text, 0) if _UNPADDED_BASE64.fullmatch(text) else None
 
 
 def _decode_decimal(text: str, scale: str | int) -> str:

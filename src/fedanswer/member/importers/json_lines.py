@@ -23,7 +23,12 @@ from fedanswer.common.protocol.document import (
     Provenance,
 )
 from fedanswer.member.importers.change_columns import has_placeholder
-from fedanswer.member.importers.debezium import PADDED_BASE64, Row, unwrap_event
+from fedanswer.member.importers.debezium import (
+    PADDED_BASE64,
+    Row,
+    decode_unpadded_integer,
+    unwrap_event,
+)
 from fedanswer.member.importers.field_columns import get_field_kind
 from fedanswer.member.importers.fields import (
     PLACEHOLDER_IDS,
@@ -168,6 +173,17 @@ def _check_decimals(source: Source, columns: RowLayout, cells: Sequence[object])
             raise error
 
 
+def _add_decimals(columns: RowLayout, document: Document) -> Document:
+    """Base64 without padding may be text too, so both readings are searched."""
+    labels = {c.label for c in columns.fields if get_field_kind(c) in ("account", "phone")}
+    decimals = tuple(
+        (index, replace(item, value=number))
+        for index, item in enumerate(document.fields)
+        if item.label in labels and (number := decode_unpadded_integer(item.value))
+    )
+    return replace(document, qualifiers=document.qualifiers + decimals) if decimals else document
+
+
 def _convert_object(source: Source, record: Any, lacks_schema: bool = False) -> Change | None:
     if not isinstance(record, Mapping):
         raise InputError("invalid_document", f"expected an object, got {type(record).__name__}")
@@ -175,6 +191,7 @@ def _convert_object(source: Source, record: Any, lacks_schema: bool = False) -> 
     change = convert_row(source, columns, cells := tuple(record.values()))
     if lacks_schema and isinstance(change, Document):
         _check_decimals(source, columns, cells)
+        change = _add_decimals(columns, change)
     if columns.unused_names:
         source.report_unused_columns(columns.unused_names)
     if "" in columns.layout.names:  # A key such as "#".

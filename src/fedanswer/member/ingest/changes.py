@@ -5,7 +5,10 @@ A deletion and a rejected row's marking are tombstones, so that a batch is a lis
 
 import struct
 from collections.abc import Callable
+from datetime import date
 from enum import IntEnum, auto
+from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -19,6 +22,7 @@ from fedanswer.common.protocol.document import (
     Deletion,
     Document,
     Restriction,
+    get_utc_date,
     update_provenance,
 )
 from fedanswer.common.protocol.marking_causes import (
@@ -37,6 +41,7 @@ UNMARKED, SAR, RESTRICTED = range(3)
 _BINLOG_VERSION = struct.Struct(">xQI16s")  # A time, the ID of a log, and a position in it.
 _WITHHELD_CAUSE = RESTRICTED_KIND + OTHER_RECORD
 _MAX_STATEMENT_US = 3600 * 10**6
+_MAX_REPEATED_LENGTH = 2**16
 
 
 class Outcome(IntEnum):
@@ -109,7 +114,7 @@ def has_qualifiers(document: Document) -> bool:
 
 def remove_qualifiers(document: Document) -> Document:
     """Return `document` as release 0.5.0 read it."""
-    return replace(document, qualifiers=(), inferred_date=None)
+    return replace(document, qualifiers=(), inferred_date=None, earlier_dates=())
 
 
 def get_stored_form(change: Document, source: str) -> Document:
@@ -232,7 +237,7 @@ def has_same_content(document: Document, other: Document) -> bool:
 def _get_content(document: Document) -> tuple[object, ...]:
     details = document.title, document.created_at, document.role, document.disposition
     derived = document.party_labels, document.qualifiers, document.inferred_date
-    return document.text, document.fields, *derived, *details
+    return document.text, document.fields, *derived, *details, document.earlier_dates
 
 
 def apply_change(
@@ -438,8 +443,24 @@ def _merge_qualifiers(stored: Document, change: Document) -> Document:
             index = change.fields.index(owner)
         if merged.setdefault((index, item.label), (index, item))[1].value != item.value:
             merged[index, item.label] = index, replace(item, value="")
-    dates = filter(None, (stored.inferred_date, change.inferred_date))
-    return replace(change, qualifiers=(*merged.values(),), inferred_date=max(dates, default=None))
+    times = [each for each in (stored.inferred_date, change.inferred_date) if each]
+    dates = _select_dates({*map(get_utc_date, times), *stored.earlier_dates}, change)
+    return replace(
+        change,
+        qualifiers=(*merged.values(),),
+        inferred_date=max(times, default=None),
+        earlier_dates=dates[1:],
+    )
+
+
+def _select_dates(dates: set[date], row: Document) -> tuple[date, ...]:
+    """Return the first and last of each month, descending. Each repeats the record in the index."""
+    ordered = sorted(dates, reverse=True)
+    months = (list(group) for _, group in groupby(ordered, attrgetter("year", "month")))
+    ordered = sorted({each for month in months for each in (month[0], month[-1])}, reverse=True)
+    length = sum(map(len, (row.text, row.title or "", *(item.value for item in row.fields))))
+    del ordered[max(_MAX_REPEATED_LENGTH // length, 1) : -1]
+    return tuple(ordered)
 
 
 def _precedes_deletion(stored: Document, row: Document, rules: Rules) -> bool:

@@ -5,7 +5,10 @@ enter the ledger before the batch is planned again and committed, so no copy pas
 """
 
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from itertools import chain, compress, islice
+from typing import cast
+from weakref import ref
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,7 +21,7 @@ from fedanswer.member.ingest.blocking import BlockedRow
 from fedanswer.member.ingest.changes import NO_TEXT, get_stored_form
 from fedanswer.member.ingest.recovery import Recovery
 from fedanswer.member.storage.content_matching import list_content_keys
-from fedanswer.member.storage.identity_keys import compute_file_digest, get_own_id
+from fedanswer.member.storage.identity_keys import compute_file_digest, get_own_id, is_keyed
 from fedanswer.member.storage.record_copies import group_copies
 from fedanswer.member.storage.retraction_items import (
     compute_file_key,
@@ -42,8 +45,8 @@ def list_completing_items(
     `rows` are the blocked ones of `changes`.
     """
     items, records = _list_row_items(store, rows, source, recovery)
-    if recovery and (files := [d for d in changes if d.identity == "path" and not d.tombstone]):
-        records += _find_lost_files(store, files, recovery)
+    if recovery and (copies := [d for d in changes if not (d.tombstone or is_keyed(d))]):
+        records += _find_lost_files(store, copies, recovery)
     if not (items or records):
         return [], set()
     record_items, possible_copy_ids = list_items(store, store.snapshot, records)
@@ -51,21 +54,34 @@ def list_completing_items(
     return list(compress(items, _find_new_items(store, items))), possible_copy_ids
 
 
-def _find_lost_files(
-    store: DocumentStore, files: list[Document], recovery: Recovery
-) -> list[Document]:
-    """Return the files that were retracted while the disk lacked them, if `files` have a copy."""
+@lru_cache(maxsize=1)
+def _list_textless_files(store_reference: "ref[DocumentStore]", version: int) -> list[str]:
+    """Return the IDs with a suffix whose retraction had no text, at the retraction `version`."""
+    store = cast(DocumentStore, store_reference())
     ids = [name for name in store.retractions.iterate_ids() if "." in name]
-    records: list[Document] = []
-    ids = list(filter(recovery.is_id_known, compress(ids, ~_find_known_texts(store, ids, "path"))))
-    file_digests = np.fromiter(map(compute_file_digest, files if ids else ()), np.uint64)
+    return list(compress(ids, ~_find_known_texts(store, ids, "path")))
+
+
+def _find_lost_files(
+    store: DocumentStore, changes: list[Document], recovery: Recovery
+) -> list[Document]:
+    """Return the files that were retracted while the disk lacked them, if `changes` have a copy."""
+    ids = [
+        *filter(recovery.is_id_known, _list_textless_files(ref(store), store.retraction_version))
+    ]
+    file_digests = np.fromiter(map(compute_file_digest, changes if ids else ()), np.uint64)
+    files, records = [item for item in changes if item.identity == "path"], list[Document]()
     for name in ids:
         source = recovery.get_confirmed_source(name)
         forms = [replace(get_stored_form(d, source), id=name, id_column="") for d in files]
-        is_copy = recovery.find_confirmed(name, forms) | recovery.find_file_copies(
-            name, file_digests
+        rows = compress(changes, recovery.find_file_copies(name, file_digests))
+        copies = chain(compress(forms, recovery.find_confirmed(name, forms)), rows)
+        records += (
+            Document(
+                name, d.text, title=d.title, created_at=d.created_at, source=source, identity="path"
+            )
+            for d in islice(copies, 1)
         )
-        records += islice(compress(forms, is_copy), 1)
     return records
 
 

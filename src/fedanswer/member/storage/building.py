@@ -4,8 +4,8 @@ import secrets
 import shutil
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from datetime import UTC
-from itertools import pairwise
+from datetime import UTC, date
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import get_args
 
@@ -50,16 +50,21 @@ DOCUMENT_TYPES: tuple[DocumentType, ...] = get_args(DocumentType)
 # The encoded documents of one imported segment, which keeps it under MAX_SEGMENT_PASSAGES.
 MAX_IMPORT_SEGMENT_BYTES = 12 << 20
 _ANALYSIS_BYTES = 1 << 20
+_EPOCH = date(1970, 1, 1)
 
 _decode_document = msgspec.msgpack.Decoder(Document).decode
 
 
 def split_by_size(items: Iterable[bytes], max_bytes: int) -> Iterator[list[bytes]]:
-    """Yield consecutive groups of `items`, each of which ends once it reaches `max_bytes`."""
+    """Yield consecutive groups of `items`, each of which ends once it reaches `max_bytes`.
+
+    A document counts once for each of its dates.
+    """
     group, byte_count = [], 0
     for item in items:
         group.append(item)
-        byte_count += len(item)
+        has_dates = b"\xadearlier_dates" in item
+        byte_count += len(item) * (1 + (has_dates and len(_decode_document(item).earlier_dates)))
         if byte_count >= max_bytes:
             yield group
             group, byte_count = [], 0
@@ -148,9 +153,12 @@ class SegmentBuilder:
         parts, mentions, digests = [], [], compute_digests(encoded)
         for group in split_by_size(encoded, _ANALYSIS_BYTES):
             documents = [_decode_document(item) for item in group]
-            included = np.flatnonzero(list(map(self._is_indexed, documents)))
+            days = [_list_days(item) if self._is_indexed(item) else [] for item in documents]
+            included = np.repeat(np.arange(len(documents)), list(map(len, days)))
             batch = analyze_documents([documents[index] for index in included.tolist()], self.rules)
-            vocabulary, passages = _convert_batch(batch, included, documents)
+            vocabulary, passages = _convert_batch(
+                batch, included, np.fromiter(chain(*days), np.int64)
+            )
             disclosed_digests += self._list_disclosed_digests(documents, batch, passages)
             record_sizes += _write_records(writer, group, batch, passages)
             passages.documents[:] += len(types)
@@ -200,7 +208,7 @@ class SegmentBuilder:
                 continue
             document = documents[index]
             attributes = (document.role, document.disposition) if sends_roles else ()
-            hasher = xxh3_64(f"{days[first]}{attributes}".encode())
+            hasher = xxh3_64(f"{days[first]}{attributes}{document.earlier_dates or ''}".encode())
             for content, offsets in columns:
                 hasher.update(content[offsets[index] : offsets[index + 1]])
             yield max(hasher.intdigest() >> 32, NOTHING_DISCLOSED + 1)
@@ -246,6 +254,11 @@ class SegmentBuilder:
         return name
 
 
+def _list_days(document: Document) -> list[int]:
+    """Its passages are indexed once for each of them, so that a date filter finds any."""
+    return [_get_day(document), *((each - _EPOCH).days for each in document.earlier_dates)]
+
+
 def _get_day(document: Document) -> int:
     created_at = document.created_at or document.inferred_date
     if created_at is None:
@@ -254,9 +267,7 @@ def _get_day(document: Document) -> int:
     return int(aware.timestamp() // 86_400)
 
 
-def _convert_batch(
-    batch: AnalyzedBatch, included: Array, documents: Sequence[Document]
-) -> tuple[Array, Passages]:
+def _convert_batch(batch: AnalyzedBatch, included: Array, days: Array) -> tuple[Array, Passages]:
     """Return the vocabulary and passages of `batch`, with text offsets into `batch.text`."""
     offsets = _split_oversized_passages(batch)
     sources = np.searchsorted(batch.passage_sentence_offsets, offsets[:-1], "right") - 1
@@ -264,7 +275,7 @@ def _convert_batch(
     vocabulary, tokens = build_vocabulary(batch.terms)
     return vocabulary, Passages(
         documents=passage_documents,
-        days=np.fromiter(map(_get_day, documents), np.int64)[passage_documents],
+        days=days[batch.passage_documents[sources]],
         text_offsets=batch.sentence_text_offsets[offsets[:-1]],
         sentence_offsets=offsets,
         sentence_sizes=np.diff(batch.sentence_text_offsets).astype(np.int32),
