@@ -24,4 +24,5 @@ A time before 2020 is an archive's placeholder, and counts as unknown. A pipe or
 | A piped or copied old export with as many unknown rows as undone changes passes | The silo receives the same bytes, and no earlier time, from a current export. Refusing both refuses every export that has a deletion and a new row. |
 | A current export that equals an earlier state is refused until `accept-loss` | A late time proves nothing: a copy of the old export has one too |
 | A snapshot deletes a record of a feed without versions | The manual promises that the last import then wins, which is how a wrong import is undone |
+| An extracted ZIP member has the local time of a zone behind the silo's, so it looks hours older | Its time equals that of an export which is that old. Both effects are named and lose nothing: a snapshot keeps a feed's record until the next export, and a recovery asks for `touch`. A ZIP file that is imported whole has its own time. |
 | A record that a feed adds while a long export is being written is deleted, unless versions order them | A file has the time of its last write, and not of its query |

@@ -39,8 +39,8 @@ A flag in each later ledger entry records the review, so it is repeated if 0.5.0
 
 ## Limits
 
-- If a record is retracted while the disk lacks it, and no export has it again, only files that copy a file with a suffix are [recognized](bugs/retraction-in-recovery-misses-reformatted-file.md).
-  Keys for every row would enlarge the ledger's entries by half, and the earlier ones would still lack them.
+- If a record is retracted while the disk lacks it, and no export has it again, only the copies of a file with a suffix are [recognized](bugs/retraction-in-recovery-misses-reformatted-file.md).
+  That entry has the failed attempt for rows.
 - Releases before 0.5.0 stored no fields. Of two such rows with one text, of which one was retracted, nothing says whose columns are live.
 - A release before 0.4.0 did not read some markings. If the file is gone, the stored record equals an unmarked one, and hiding all such records would hide most of a silo.
 - The other limits of [recoveries](sources.md#telling-an-old-snapshot-from-a-current-one) and of [earlier hashes](sources.md#limits-that-no-fix-can-remove) stand.

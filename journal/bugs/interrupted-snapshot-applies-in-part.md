@@ -6,8 +6,8 @@
 
 **Cause:** The spooled changes were committed in batches.
 
-**Fix:** They are planned as one batch, with the deletions, and committed in one transaction.
+**Fix:** They are committed in [one transaction](../snapshot-transaction.md), with the deletions.
 
-**Cost:** The changes are in memory. Beyond 120 MiB, or after other imports have changed its records three times during its analysis, a snapshot still commits in batches.
+**Cost:** The disk holds both versions of every changed record until the commit. That entry has the times.
 
-**Test:** `tests/ingest/test_snapshots.py`
+**Test:** `tests/ingest/test_transaction.py`
