@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 import pytest
 
 from fedanswer.common.errors import UsageError
-from fedanswer.common.protocol.document import Deletion, Document, Restriction
+from fedanswer.common.protocol.document import Deletion, Document, Provenance, Restriction
 from fedanswer.member.importers import ImportOptions, RejectedRow, parse_column_map, read_documents
 from tests.importers import writers
 
@@ -171,7 +171,7 @@ def test_debezium_events(read_changes, has_schema):
     events = [{"schema": {}, "payload": each} for each in events] if has_schema else events
     inserted, updated, deletion = read_changes("a.jsonl", write_rows("jsonl", [*events, None]))
     assert (inserted.text, inserted.keeps_text, updated.keeps_text) == (TEXT, False, True)
-    assert deletion == Deletion("1", deletion.version)
+    assert deletion == Deletion("1", deletion.version, provenance=Provenance(event="change"))
     assert inserted.version < updated.version < deletion.version
 
 
