@@ -48,6 +48,8 @@ A search describes its records as indefinite (`any checks payable to X`). The as
 | 35 direct ones: need a selection | 0 | 3 |
 | 1,383 direct ones of the benchmarks: need a selection | 0 | 0 |
 
+The first version also prompted for questions about a fact, and lowered XQuAD's right first excerpts to 71.3%. It now needs a person's name or a word of a request. That leaves 2 more prompts in 612, and the same 74.0% as without the rule.
+
 `Has anyone seen Mabel Thorsen?` is the same text for a victim and a suspect, so only a selection for every question could hold it back.
 
 ## What failed

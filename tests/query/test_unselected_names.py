@@ -99,3 +99,14 @@ def test_short_direct_question_needs_no_selection(question):
 def test_name_of_ordinary_words_in_a_short_question_is_not_sent_as_a_pattern():
     query = parse_text("donations sent to little lambs daycare fund were never delivered")
     assert "lambs" not in query.pattern
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        "In what year was the Ironleaf Growth Fund created?",
+        "Where is the office of Redfern Imports LLC?",
+    ],
+)
+def test_question_for_a_fact_needs_no_selection(question):
+    assert parse_question(question).subjects

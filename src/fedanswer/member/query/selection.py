@@ -195,12 +195,16 @@ def _describes_own_case(question: Question, span: Span) -> bool:
     lead = [token for token in sentence[: first.index] if not token.is_consumed]
     if any("naming" in token.tags for token in lead):
         return False
+    is_personal = first.word.is_given_name and span.is_person
+    is_request = any("request" in token.tags or token.key == "else" for token in sentence)
+    if not (is_personal or is_request):  # A fact: "When was the bridge to Key West built?"
+        return False
     while lead and (lead[-1].word.noun or "introducing" in lead[-1].tags):  # "the company X"
         lead.pop()
     for previous, token in zip(["", *(each.key for each in lead)], lead, strict=False):
         is_compared = token.key in _COMPARISONS and previous not in ("something", "would")
         is_event = not ("frame" in token.tags or token.word.is_capitalized)  # Unlike "the records"
-        is_relative = token.key in ("how", "what") and previous
+        is_relative = token.key in ("how", "what") and token.index > 1
         if is_compared or is_relative or (previous in _DEFINITE_WORDS and is_event):
             return True
     return False
