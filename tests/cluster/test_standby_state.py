@@ -288,6 +288,20 @@ def test_large_merge_reaches_the_standby_between_imports(pair):
     silo.delete_documents([each["id"] for each in documents[1:]])
 
 
+def test_process_whose_disk_vanishes_gives_its_late_standby_every_log(pair):
+    standby = 1 - (active := pair.wait_for_sync())
+    pair.cluster.stop_node(NODES[standby].name)
+    thread_id = send_request(pair.cluster)
+    expected_releases = list(report_releases(pair.configs[active], 0, math.inf))
+    pair.start_fault(active, "moved_disk")
+    pair.start_process(standby)
+    wait_until(lambda: pair.get_role(standby) == "active")
+    pair.end_fault(active, "moved_disk")
+    observed = observe_member(pair)
+    assert observed["releases"] == expected_releases
+    assert thread_id in observed["threads"]
+
+
 def test_accepted_store_loss_stays_accepted(pair):
     active = pair.wait_for_sync()
     TrustDirectory(pair.configs[active].trust_directory).accept_store_loss()

@@ -63,8 +63,12 @@ def get_record_end(record: LocatedRecord) -> int:
 
 
 def read_record_groups(path: Path, offset: int) -> Iterator[list[LocatedRecord]]:
+    return group_records(path.read_bytes(), offset)
+
+
+def group_records(content: bytes, offset: int = 0) -> Iterator[list[LocatedRecord]]:
     """Yield the intact records that end after `offset`."""
-    records = (each for each in locate_records(path.read_bytes()) if get_record_end(each) > offset)
+    records = (each for each in locate_records(content) if get_record_end(each) > offset)
     yield from map(list, split_by_size(records, lambda each: len(each[1]), MAX_MESSAGE_BYTES))
 
 

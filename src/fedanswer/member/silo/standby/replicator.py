@@ -21,9 +21,10 @@ from fedanswer.member.index.segment import Segment
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.ledger.durable import DurableLedger
 from fedanswer.member.silo.record_log import LocatedRecord, RecordLog
-from fedanswer.member.silo.release_chain import ChainedLog
+from fedanswer.member.silo.standby.copied_log import CopiedLog
 from fedanswer.member.silo.standby.log_files import MAX_MESSAGE_BYTES
 from fedanswer.member.silo.standby.sender import Sender, Upload
+from fedanswer.member.silo.standby.ticket_file import has_ticket_file
 from fedanswer.member.storage.store import DocumentStore
 
 HEARTBEAT_INTERVAL_S = 0.25
@@ -46,7 +47,7 @@ class Replicator:
         store: DocumentStore,
         chain: PolicyChain,
         ledger: DurableLedger,
-        release_log: ChainedLog,
+        release_log: CopiedLog,
     ) -> None:
         self._sync_problem = "waits for this silo's recovery"
         self._standby_problem = ""  # Why it could not serve, by its last review.
@@ -163,6 +164,9 @@ class Replicator:
         for log in list(self._logs):
             log.start_new_file()
         sender.copy_logs(self._handle_restored_file)
+        if not has_ticket_file(self._config):  # Last, since the disk can vanish at any time.
+            written_names = {anchor.file_name for anchor in self._release_log.get_anchors()}
+            sender.copy_lost_logs(self._release_log.copy, written_names)
         sender.copy_ledger_segments()
         sender.copy_state(None)  # No import waits for the bulk of the catch-up.
         sender.review_standby()

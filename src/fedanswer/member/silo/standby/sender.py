@@ -3,7 +3,7 @@
 import errno
 import secrets
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,9 +15,10 @@ from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.common.replication.streams import RecordKey
 from fedanswer.member.silo.config import SiloConfig
 from fedanswer.member.silo.ledger.files import SEGMENT_SUFFIX
-from fedanswer.member.silo.record_log import LocatedRecord, locate_records
+from fedanswer.member.silo.record_log import LocatedRecord, list_log_files, locate_records
 from fedanswer.member.silo.standby import messages
 from fedanswer.member.silo.standby.channel import Channel
+from fedanswer.member.silo.standby.copy_directory import CopyDirectory
 from fedanswer.member.silo.standby.file_stamps import (
     compute_content_digest,
     compute_file_digest,
@@ -26,6 +27,7 @@ from fedanswer.member.silo.standby.file_stamps import (
 from fedanswer.member.silo.standby.log_files import (
     MAX_MESSAGE_BYTES,
     get_record_end,
+    group_records,
     list_archived_names,
     list_log_sizes,
     read_record_groups,
@@ -147,6 +149,18 @@ class Sender:
                 self._transfer.call_peer(messages.WriteRecords(name, records))
         list_archived_names(self._config, set())  # It records the oldest of the restored files.
 
+    def copy_lost_logs(self, copy: CopyDirectory, written_names: Container[str]) -> None:
+        """Send what only `copy` may still have, once this machine's data directory is gone.
+
+        This boot has written the release files `written_names`.
+        """
+        for name, parts in copy.list_parts().items():
+            path = self._config.release_log_directory / name
+            if name in written_names or self._get_name(path) not in self._inventory.log_sizes:
+                self._send_content(path, copy.read_content(name, parts))
+        for path in list_log_files(copy.directory / self._config.thread_directory.name):
+            self._send_content(self._config.thread_directory / path.name, path.read_bytes())
+
     def review_standby(self) -> str:
         """Exchange the trust files that differ, and return why the standby could not serve."""
         if not self.has_digests:
@@ -244,6 +258,10 @@ class Sender:
     @property
     def has_digests(self) -> bool:
         return self._inventory.link_version >= messages.DIGEST_LINK_VERSION
+
+    def _send_content(self, path: Path, content: bytes) -> None:
+        for records in group_records(content):
+            self._transfer.call_peer(messages.WriteRecords(self._get_name(path), records))
 
     def _pop_unscrubbed_range(self) -> messages.DigestRange | None:
         if not self._unscrubbed_ranges:
