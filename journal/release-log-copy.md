@@ -48,4 +48,4 @@ A hard link would cost nothing on one file system, but shares the original's dam
 
 ## What remains
 
-A failure of the copy [causes an anchor at once](bugs/failed-release-copy-is-not-anchored.md). If the disk is lost before that reaches the stores, no anchor shows the releases since the failure.
+After a failure of the copy, [replies wait for an anchor](bugs/failed-release-copy-is-not-anchored.md). If the disk is lost while the copy only lags, no anchor may show the last releases.

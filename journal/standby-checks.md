@@ -17,7 +17,10 @@ quote what the member had since excluded, restore a lifted pause, or exit at its
 
 A pair negotiates by the link version in the standby's inventory. A pair of 0.5.0 and this release was run through a whole upgrade, with a crash and switch-overs by both releases' commands, and served every import.
 A load of 150 s on 4 silos and 3 pairs, with 90 random faults and 6 damaged files, passed the history checker of the earlier tests.
-`cluster up --standby` still shares `trust/`, because one `silo.toml` must reach both processes. Its standby notices the active process's lock there, and writes nothing to it.
+`cluster up --standby` has [separate directories](bugs/local-pair-shares-trust-directory.md) too.
+
+`test_takeover_after_random_faults_and_votes_changes_nothing` adds a vote and a thread to a load, causes one random fault or damage on either machine, and compares all that a member observes across a switch-over or a crash.
+Seeds 0 to 31 passed on two cores. In seed 32, a question timed out at a load average of about 200, while the test's own writes of small files took up to 0.7 s each.
 
 ## Cost
 
@@ -59,7 +62,7 @@ The checks alone, three runs each:
 
 ## What remains
 
-- A disk that alters a running standby's log without a write is noticed only at a later catch-up.
+- A log that the standby's disk alters without a write stays damaged for [one round of the scrub](bugs/standby-misses-silently-altered-log.md).
 - The standby writes its whole catalog for each commit.
 - A takeover after a crash indexes whatever the standby had not yet prepared.
 - With a 0.5.0 process in the pair, logs are compared by size, and votes and issued profiles are not copied.

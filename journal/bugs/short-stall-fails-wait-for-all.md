@@ -1,6 +1,6 @@
 # A stall of one second failed a question that waited for a silent silo
 
-**Found by:** the standby's `uplink` test, once, on an overloaded machine.
+**Found by:** the standby's `uplink` test, once, on an overloaded machine. That run kept no error, so this cause is the one that could be reproduced.
 
 **How it showed:** The load's question was refused. Pausing all of the test's processes for 1 s repeats that, but only if the pause begins about 2.4 s after the question, with "No aggregator responded in time".
 Pauses of 1 s that began at 0.3, 1.2 and 2.0 s did no harm.
