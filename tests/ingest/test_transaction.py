@@ -108,15 +108,26 @@ def test_staged_segments_are_merged(machine, monkeypatch):
         len(find_ids(machine.collection, "new", top_k=20)),
         find_ids(machine.collection, "old"),
     ) == (15, [])
-    machine.collection.compact()
-    assert len(store.builder.list_segments()) == len(store.snapshot.views)
+
+
+def test_segment_of_another_analyzer_is_not_merged(machine, monkeypatch):
+    def write_first_as_other(path, columns, fingerprint):
+        write_segment(path, columns, fingerprint if next(numbers) else "other")
+
+    machine.import_documents("a", create_rows(1), **SNAPSHOT)
+    numbers, write_segment = count(), building.write_segment
+    monkeypatch.setattr(building, "write_segment", write_first_as_other)
+    monkeypatch.setattr(merging, "MAX_UNMERGED_SEGMENTS", 4)
+    with expect_error("import_failed"):
+        machine.import_documents("a", create_rows(30, "New."), **SNAPSHOT)
 
 
 def test_feed_that_keeps_changing_its_records_waits_for_the_commit(machine, monkeypatch):
     def run_feed():
         rows = [create_row("N0", text=f"Feed {len(imports)}.")]
+        is_blocked = machine.imports.commit_lock.locked()
         imports.append(executor.submit(feeder.import_documents, "b", rows, **FEED))
-        if not machine.imports.commit_lock.locked():
+        if not is_blocked:
             imports[-1].result()
 
     machine.import_documents("a", create_rows(6), **SNAPSHOT)

@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 from xxhash import xxh3_64, xxh3_64_intdigest
 
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import NO_PROVENANCE, Document, DocumentType, shorten_header
 from fedanswer.member.disclosure import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.index.analysis import (
@@ -117,6 +118,11 @@ class SegmentBuilder:
         """Return whether `segment` has the current disclosure, and terms that lookups produce."""
         versions = range(MIN_SEARCHABLE_VERSION, ANALYZER_VERSION + 1)
         return segment.fingerprint in set(map(self._format_fingerprint, versions))
+
+    def check_new_segment(self, segment: Segment) -> None:
+        if segment.fingerprint != self.fingerprint:
+            message = "A new segment's index is corrupt, or a worker ran an upgraded analyzer."
+            raise FedanswerError("import_failed", f"{message} Restart the silo.")
 
     def _format_fingerprint(self, analyzer_version: int) -> str:
         return repr((analyzer_version, sorted(self.excluded_types), self.rules.fingerprint))

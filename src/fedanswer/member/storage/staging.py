@@ -48,6 +48,8 @@ class StagedStore:
 
     def take_segments(self, segments: list[Segment]) -> None:
         """Empty `segments`. Their documents replace the staged ones with their references."""
+        for segment in segments:  # A merge would give it the current fingerprint.
+            self._store.builder.check_new_segment(segment)
         views = list(map(SegmentView, segments))
         self._segments += segments
         segments.clear()

@@ -618,9 +618,7 @@ class DocumentStore:
         for segment, is_new in arrivals:
             segment.arrival_times[is_new] = commit_time
         for segment in segments:
-            if segment.fingerprint != self.builder.fingerprint:
-                message = "A new segment's index is corrupt, or a worker ran an upgraded analyzer."
-                raise FedanswerError("import_failed", f"{message} Restart the silo.")
+            self.builder.check_new_segment(segment)
             self._watch_segment(segment)
             commit.added_segments.append(segment.name)
             commit.arrival_times[segment.name] = segment.arrival_times
