@@ -40,3 +40,17 @@ A source's first snapshot commits in batches. It has nothing to replace, and a n
 
 ## Cost
 
+A snapshot that edits rows of 450 bytes, from the end of its input. The silo's process ran with 2 workers on 2 cores, which other tests shared (load average about 100 on 32), so wall times are rough. CPU time and memory exclude the workers.
+
+| Edited rows | | Before | After |
+|---|---|---|---|
+| 100 of 30,000, three alternating runs | Seconds | 0.11, 0.10, 0.09 | 0.11, 0.09, 0.07 |
+| All 30,000, the same runs | Seconds | 4.7, 6.1, 4.5 | 3.9, 3.9, 2.7 |
+| | CPU seconds | 1.0, 1.1, 1.0 | 1.4, 1.4, 1.2 |
+| | Peak growth, MiB | 137, 140, 136 | 102, 104, 100 |
+| All 300,000, one run | Commits | 30 | 1, of 0.3 s |
+| | Seconds; CPU seconds | 62; 24 | 52; 16, with the merges still to come |
+| | Peak growth, MiB | 893 | 532 |
+
+Beside a feed that imported 20 random keys every 0.2 s and retracted one about every second, the 300,000 rows took 100 s, on busier cores. The feed's slowest call took 1.6 s.
+The commit blocks retractions and other commits, by extrapolation for 20 s with 20M changed rows. Until then the disk and the index's memory hold both versions.
