@@ -96,6 +96,7 @@ def test_date_of_the_text_does_not_outlast_it(page):
     ask_question(page, f"account {REVIEWED_ACCOUNT} since July 2026")
     expect_heading(page, "No matching records, in records dated from Jul 1, 2026")
     expect(page.get_by_title("bank-b: No match in these dates")).to_be_visible()
+    expect(page.get_by_label("Summary")).to_contain_text("records without a date")
     click_button(page, "Refine")
     expect(page.get_by_label("Records from")).to_have_value("2026-07-01")
     ask_question(page, f"account {REVIEWED_ACCOUNT} since January 2026")

@@ -239,9 +239,13 @@ export const describeScreeningReason = (reason) =>
   (reason === "not_asked" ? "not asked yet" : REASONS[reason]) ??
   reason.replace(/set --date-order.*/, "choose how dates are read");
 
+/** Counts the notices, except that of undated records, which a date filter's own text implies. */
+export const countOmissions = ({ not_searched = [] }) =>
+  not_searched.filter(({ text }) => text !== "records without a date").length;
+
 /** Returns the result in one line. It is no all-clear with a filter, or a member or part omitted. */
 export function summarizeAnswer(answer) {
-  const { contributed, audit, not_searched = [], page = 1 } = answer;
+  const { contributed, audit, page = 1 } = answer;
   const matches = listMatches(answer);
   const fullMatches = matches.filter((match) => !match.is_partial);
   const otherCount = fullMatches.filter((match) => match.silo !== audit.member).length;
@@ -250,7 +254,7 @@ export function summarizeAnswer(answer) {
     return `${formatCount(otherCount, "other member has", "other members have")} matching ${records}`;
   }
   const siloCount = Object.keys(audit.outcomes).length;
-  let scope = not_searched.length ? " for the part that was searched" : "";
+  let scope = countOmissions(answer) ? " for the part that was searched" : "";
   if (contributed.length < siloCount) {
     scope += ` among the ${contributed.length} of ${siloCount} members searched`;
   }

@@ -7,7 +7,14 @@ import { getFragment } from "../actions/navigation.js";
 import { getCaseReference, listMatches } from "../answers.js";
 import { focusElement, tags } from "../dom.js";
 import { listHoldings } from "../holdings.js";
-import { formatCount, formatDates, formatList, formatTime, summarizeAnswer } from "../messages.js";
+import {
+  countOmissions,
+  formatCount,
+  formatDates,
+  formatList,
+  formatTime,
+  summarizeAnswer,
+} from "../messages.js";
 import { getPerson, getRequest, state } from "../state.js";
 import { renderAttestation } from "./attestation.js";
 import {
@@ -81,7 +88,7 @@ function renderActions(answer) {
 function renderSummary(answer) {
   const { id, audit, query, not_searched = [], previous_answer_id, stale_silos } = answer;
   // One item of `not_searched` lists the stale members, and is no part of the question.
-  const unsearchedCount = not_searched.length - Boolean(stale_silos?.length);
+  const unsearchedCount = countOmissions(answer) - Boolean(stale_silos?.length);
   const renderAskButton = ({ subject }) =>
     subject && renderButton("Ask for it alone", () => askAboutSubject(answer, subject));
   const scope = {
