@@ -19,6 +19,7 @@ from fedanswer.enclave.aggregator.batch import Batch
 from fedanswer.enclave.aggregator.broken_links import BrokenLinkDetector
 from fedanswer.enclave.aggregator.deadline import MAX_SLOW_SHARE
 from fedanswer.enclave.aggregator.metrics import Metrics
+from fedanswer.enclave.aggregator.overdue_leaves import OVERDUE_S, list_overdue_leaves
 from fedanswer.enclave.aggregator.peer_messages import (
     URGENT_BATCH_BYTES,
     LeafReport,
@@ -62,6 +63,7 @@ class Root:
         self.confirmed_time_s = 0.0
         self.outstanding_cost = 0  # Of the batches that have yet to reach a quorum.
         self.batches: dict[int, Batch] = {}
+        self._reviewed_batch_id = 0  # The newest that was checked for overdue leaves.
         self.router = Router(own)
         self.clock = TickClock()
         self.silos = SiloStates(chain, sessions)
@@ -109,6 +111,11 @@ class Root:
         """Call this every REVIEW_INTERVAL_S. It finds failed leaves and links, and resends."""
         router, now_s = self.router, time.monotonic()
         self.clock.update_offset()
+        for batch in self.batches.values():
+            if batch.id > self._reviewed_batch_id and now_s > batch.sent_at_s + OVERDUE_S:
+                self._reviewed_batch_id = batch.id
+                if batch.roster.count > MAX_SMALL_ROSTER:
+                    router.record_overdue_leaves(list_overdue_leaves(batch), now_s)
         previously_silent = router.silent
         router.review_leaves(now_s)
         for leaf in router.silent - previously_silent:

@@ -62,6 +62,7 @@ class LeafState:
     slow_until_s: float = -math.inf  # This root's vote.
     avoided_until_s: float = -math.inf
     hedged_at_s: float = -math.inf
+    overdue_until_s: float = -math.inf
 
     @property
     def is_withdrawn(self) -> bool:
@@ -155,6 +156,12 @@ class Router:
         self._broken_links[leaf_number, member] = now_s + AVOIDANCE_S
         self._routes.clear()
 
+    def record_overdue_leaves(self, numbers: list[int], now_s: float) -> None:
+        """All roots get the same reports, so they need no vote, which such a leaf counts late."""
+        for leaf in self.leaves.values():
+            if leaf.number in numbers and leaf.peer.signing_key != self._own_key:
+                leaf.overdue_until_s = now_s + AVOIDANCE_S
+
     def record_ping_response(self, leaf: LeafState, now_s: float) -> None:
         leaf.has_ping, round_trip_s = False, now_s - leaf.pinged_at_s
         leaf.read_until_s, leaf.answered_ping_at_s = leaf.answered_ping_at_s, leaf.pinged_at_s
@@ -218,6 +225,8 @@ class Router:
             elif now_s < leaf.avoided_until_s:
                 resumed.append(leaf)
         silent.sort(key=lambda leaf: leaf.silence_s < timeout_s)  # A starved one still reports.
+        overdue = [each for each in leaves if now_s < each.overdue_until_s]
+        silent += sorted(overdue, key=lambda leaf: leaf.peer.signing_key)[:max_slow_count]
         resumed.sort(key=lambda leaf: -leaf.avoided_until_s)  # The last to resume is the worst.
         slow = [each for each in leaves if each.status and each.status.is_slow]
         slow.sort(key=lambda leaf: leaf.peer.signing_key)
