@@ -234,3 +234,7 @@ Commit `2e6e6c75`, on the machines as they came. One silo machine lost about 60%
 
 **Why were one leaf's silos missed for 14 s after the provider's return?** The tenth run did not show it, and one machine cannot hold the handshakes of 2,700 silos.
 The build logs each root's unanswered silos by leaf, and each aggregator's state four times a second. The outage is repeated in several short loads.
+
+## The question for the thirteenth run
+
+**Does giving up an overdue leaf keep second answers complete, and does it start no storm?** Loads with and without the rule alternate, and the same three leaves are starved in each.
