@@ -7,7 +7,7 @@ import pytest
 from fedanswer.common.protocol.fanout import FanoutKind
 from fedanswer.enclave.aggregator import routes
 from fedanswer.enclave.aggregator.overdue_leaves import OVERDUE_S
-from tests.aggregator.harness import Harness, list_outcomes
+from tests.aggregator.harness import Harness, create_query, list_outcomes
 from tests.aggregator.test_leaves import list_leaves
 from tests.aggregator.test_starvation import advance_clock, run_reviews
 
@@ -26,16 +26,10 @@ def list_silos(node):
     return [silo for silo in SILOS if node.silo_links[silo].list_batches()]
 
 
-@pytest.mark.parametrize("has_slow_leaf", [False, True])
 @pytest.mark.parametrize("step", [1, 2])
 async def test_second_answer_has_the_silos_of_a_leaf_that_does_not_deliver(
-    harness, advance_clock, has_slow_leaf, step
+    harness, advance_clock, step
 ):
-    """One slow leaf, such as a restarted one, is all that so few leaves' votes may exclude."""
-    if has_slow_leaf:
-        harness.nodes[2].leaf._status._slow_until_s = time.monotonic() + 100
-        harness.run_ticks(2)
-        assert len(harness.root.router.avoided) == 1
     batch, leaf = harness.send_batch(timeout_s=2.5), harness.nodes[1]
     stuck = list_silos(leaf)[::step]
     harness.send_replies(batch, *SILOS.difference(stuck))
@@ -43,14 +37,31 @@ async def test_second_answer_has_the_silos_of_a_leaf_that_does_not_deliver(
     leaf.is_paused = True
     harness.send_replies(batch, *stuck)
     assert set(list_outcomes(batch)) == {"CONTRIBUTED"}
-    leaf.is_paused = False
-    for duration_s, is_used in [(routes.AVOIDANCE_S - 1, False), (2, True)]:
+
+
+@pytest.mark.parametrize("fault", ["overdue", "timeout"])
+@pytest.mark.parametrize(("slow_index", "failed_index"), [(1, 2), (2, 1)])
+async def test_leaf_that_fails_is_avoided_instead_of_one_that_is_only_slow(
+    harness, advance_clock, fault, slow_index, failed_index
+):
+    """One of MANY_LEAVES is avoided at most, and a restarted one is slow for up to MAX_JOIN_S."""
+
+    def list_avoided_keys():
+        return [[leaf.peer.signing_key for leaf in each.root.router.avoided] for each in roots]
+
+    slow, failed, roots = harness.nodes[slow_index], harness.nodes[failed_index], harness.nodes[3:]
+    slow.leaf._status._joined_at_s = time.monotonic() + 100
+    harness.run_ticks(2)
+    batches = [each.root.send_batch([create_query()], False) for each in roots]
+    failed.is_paused = fault == "timeout"
+    harness.flush_leaves()
+    harness.send_replies(batches[0], *SILOS.difference(list_silos(failed), [0]))
+    assert list_avoided_keys() == [[slow.peer.signing_key]] * len(roots)
+    run_reviews(harness, advance_clock, OVERDUE_S + 0.1)
+    failed.is_paused = False
+    for duration_s, expected in [(2, failed), (routes.AVOIDANCE_S - 3, failed), (20, slow)]:
         run_reviews(harness, advance_clock, duration_s)
-        later = harness.send_batch()
-        assert any(link.node is leaf for link, _ in harness.list_deliveries(later, stuck[0])) is (
-            is_used
-        )
-        harness.send_replies(later, *SILOS)
+        assert list_avoided_keys() == [[expected.peer.signing_key]] * len(roots)
 
 
 @pytest.mark.parametrize("step", [1, 2, 4, 50])
@@ -72,9 +83,10 @@ async def test_silos_that_have_acknowledged_do_not_count_against_their_leaf(harn
     assert harness.root.resend_count == 0
 
 
-async def test_overdue_leaves_move_at_most_an_eighth_of_the_load(harness, advance_clock):
+async def test_overdue_leaves_are_given_up_an_eighth_at_a_time(harness, advance_clock):
     batch = harness.send_batch()
     stuck = [list_silos(node) for node in harness.nodes[1:5]]
     harness.send_replies(batch, *SILOS.difference(*stuck))
-    run_reviews(harness, advance_clock, 2 * OVERDUE_S)
+    advance_clock(OVERDUE_S + 0.1)
+    harness.run_ticks()
     assert sorted(len(list_leaves(harness, batch, silos[0])) for silos in stuck) == [1, 1, 1, 2]

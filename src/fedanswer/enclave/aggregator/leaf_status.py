@@ -8,6 +8,7 @@ from statistics import median_high
 from fedanswer.common.protocol.encoding import encode_message
 from fedanswer.common.protocol.policy import PolicyChain
 from fedanswer.enclave.aggregator.peer_messages import (
+    AVOIDANCE_S,
     LeafStatus,
     PeerKind,
     PeerLink,
@@ -71,8 +72,9 @@ class StatusPublisher:
     def send_statuses(self, links: Iterable[PeerLink] = ()) -> None:
         """Send each changed status to `links`, or else to all roots."""
         version, size = self.roster.policy.version, self.roster.bitmap_size
-        is_slow = self.is_joining or time.monotonic() < self._slow_until_s
-        state = version, self.silent_silos, self.is_withdrawn, is_slow, *self._silos.values()
+        slow_s = self._slow_until_s - time.monotonic()
+        flags = self.is_withdrawn, self.is_joining or slow_s > 0, slow_s > AVOIDANCE_S
+        state = version, self.silent_silos, flags, *self._silos.values()
         if state != self._published:
             self._published = None if links else state
         elif not links:
@@ -81,7 +83,7 @@ class StatusPublisher:
         for link in links or self.roots:
             bits = 0 if self.is_withdrawn else self.get_silos(link, self.roster)
             silos = bits.to_bytes(size, "little")
-            status = LeafStatus(version, silos, silent, self.is_withdrawn, is_slow)
+            status = LeafStatus(version, silos, silent, *flags)
             if status != self.roots[link]:
                 self.roots[link] = status
                 link.send(PeerKind.LEAF_STATUS, encode_message(status))

@@ -19,6 +19,10 @@ SILO_INDEX_DTYPE = np.dtype("<u2")
 URGENT_BATCH_BYTES = 16
 BOOT_STAMP_DTYPE = np.dtype("S16")  # From `create_boot_stamp`.
 
+# A PING has the time for which its root finds the leaf slow. A starved process is fast again as
+# soon as it has no work. Any time beyond AVOIDANCE_S says that the leaf has failed to deliver.
+AVOIDANCE_S, FAILURE_VOTE_S = 10.0, 20.0
+
 
 class PeerKind(IntEnum):
     """Message kinds, with their payloads."""
@@ -88,6 +92,7 @@ class LeafStatus(msgspec.Struct, frozen=True, array_like=True):
     silent_silos: bytes  # A bitmap of those that owe a response, and have long sent none.
     is_withdrawn: bool  # The process is only a root, or it is stopping.
     is_slow: bool  # By the votes of at least half of the roots, or because it is starting.
+    has_failed: bool = False  # By as many votes. Few leaves are avoided, and such ones come first.
 
 
 class LeafReport(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -11,7 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedanswer.common.attestation.enclave import VerifiedEnclave
-from fedanswer.enclave.aggregator.peer_messages import LeafStatus, PeerKind, PeerLink
+from fedanswer.enclave.aggregator.peer_messages import (
+    AVOIDANCE_S,
+    FAILURE_VOTE_S,
+    LeafStatus,
+    PeerKind,
+    PeerLink,
+)
 from fedanswer.enclave.aggregator.roster import Mask, Roster, pack_bitmap, unpack_bitmap
 
 REVIEW_INTERVAL_S = 0.05
@@ -30,7 +36,6 @@ HEDGE_TIMEOUT_S = 0.1  # Beyond twice the usual round trip.
 # A ping is late after twice the usual round trip and LATE_PING_S. It adds 1 to the leaf's score,
 # and any other subtracts TIMELY_PING_CREDIT.
 LATE_PING_S, TIMELY_PING_CREDIT, SLOW_SCORE = 0.05, 0.25, 3
-AVOIDANCE_S = 10.0  # A starved process is fast again as soon as it has no work.
 LEAVES_PER_SLOW_LEAF = 8  # If more are slow, moving their silos would overload the others.
 LONG_SILENCE_S = 1.0  # After a partition, a leaf's links to silos resume up to seconds apart.
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
@@ -62,11 +67,15 @@ class LeafState:
     slow_until_s: float = -math.inf  # This root's vote.
     avoided_until_s: float = -math.inf
     hedged_at_s: float = -math.inf
-    overdue_until_s: float = -math.inf
+    overdue_at_s: float = -math.inf
 
     @property
     def is_withdrawn(self) -> bool:
         return bool(self.status and self.status.is_withdrawn)
+
+    @property
+    def has_failed(self) -> bool:
+        return bool(self.status and self.status.has_failed)
 
     @property
     def is_starved(self) -> bool:
@@ -157,10 +166,12 @@ class Router:
         self._routes.clear()
 
     def record_overdue_leaves(self, numbers: list[int], now_s: float) -> None:
-        """All roots get the same reports, so they need no vote, which such a leaf counts late."""
+        """Each is given up until it has read this root's vote, and once in AVOIDANCE_S."""
         for leaf in self.leaves.values():
             if leaf.number in numbers and leaf.peer.signing_key != self._own_key:
-                leaf.overdue_until_s = now_s + AVOIDANCE_S
+                leaf.slow_until_s, leaf.needs_ping = now_s + FAILURE_VOTE_S, True
+                if now_s > leaf.overdue_at_s + AVOIDANCE_S:
+                    leaf.overdue_at_s = now_s
 
     def record_ping_response(self, leaf: LeafState, now_s: float) -> None:
         leaf.has_ping, round_trip_s = False, now_s - leaf.pinged_at_s
@@ -172,7 +183,7 @@ class Router:
         score = leaf.slow_score + (1 if is_late else -TIMELY_PING_CREDIT)
         leaf.slow_score = min(max(score, 0), SLOW_SCORE)
         if score >= SLOW_SCORE:
-            leaf.slow_until_s = now_s + AVOIDANCE_S
+            leaf.slow_until_s = max(leaf.slow_until_s, now_s + AVOIDANCE_S)
 
     def pop_due_pings(self, now_s: float) -> list[LeafState]:
         """Return the leaves that the caller must ping."""
@@ -211,6 +222,8 @@ class Router:
                     hedged.append(leaf)
         elif sum(each.silence_s > LONG_SILENCE_S for each in leaves) > len(leaves) // 2:
             self._cut_off_at_s = now_s
+        overdue = [each for each in leaves if each.answered_ping_at_s < each.overdue_at_s]
+        overdue = sorted(overdue, key=lambda leaf: leaf.overdue_at_s)[:max_slow_count]
         is_rejoining = now_s < self._cut_off_at_s + 2 * LONG_SILENCE_S
         for leaf in leaves:
             if is_own := leaf.peer.signing_key == self._own_key:  # It was cut off with this root.
@@ -218,18 +231,19 @@ class Router:
             if not is_own and leaf.silence_s >= timeout_s:
                 silent.append(leaf)
                 if has_many or (leaf.silence_s > LONG_SILENCE_S and not is_rejoining):
-                    leaf.slow_until_s = now_s + AVOIDANCE_S
+                    leaf.slow_until_s = now_s + (FAILURE_VOTE_S if has_many else AVOIDANCE_S)
                     leaf.avoided_until_s = now_s + avoidance_s
+            elif leaf in overdue:
+                silent.append(leaf)
+                leaf.avoided_until_s = now_s + VOTE_DURATION_S
             elif leaf.is_starved and not (is_own or has_many):  # It is slow to count the votes too.
                 silent.append(leaf)
             elif now_s < leaf.avoided_until_s:
                 resumed.append(leaf)
         silent.sort(key=lambda leaf: leaf.silence_s < timeout_s)  # A starved one still reports.
-        overdue = [each for each in leaves if now_s < each.overdue_until_s]
-        silent += sorted(overdue, key=lambda leaf: leaf.peer.signing_key)[:max_slow_count]
         resumed.sort(key=lambda leaf: -leaf.avoided_until_s)  # The last to resume is the worst.
         slow = [each for each in leaves if each.status and each.status.is_slow]
-        slow.sort(key=lambda leaf: leaf.peer.signing_key)
+        slow.sort(key=lambda leaf: (not leaf.has_failed, leaf.peer.signing_key))
         if has_many:
             slow, resumed = list(dict.fromkeys(slow + resumed)), []
         del slow[max_slow_count:]
