@@ -87,6 +87,17 @@ def test_mentioned_word_is_masked_and_found_only_as_written(statement, kind):
         assert (get_grades(right), get_grades(wrong)) == ({0: "match"}, {})
 
 
+@pytest.mark.parametrize("label", ["branch", "beneficiary", "Merchant"])
+def test_value_of_another_label_is_shown_beside_a_password(label):
+    for statement in (
+        "The password was phished; the {} was Lavozak.",
+        "The {} is Lavozak, no login.",
+    ):
+        assert "Lavozak" in disclose_text(statement.format(label)).text
+    secret_statement = f"The password that she gave the {label} was Lavozak all along."
+    assert "Lavozak" not in disclose_text(secret_statement).text
+
+
 @pytest.mark.parametrize("date", ["19/07/88", "04-11-62", "3/22/1971"])
 def test_date_is_masked_only_where_it_is_entered_to_get_access(date):
     for statement in ("She gets into the app with {}.", "He unlocks the phone by entering {}."):

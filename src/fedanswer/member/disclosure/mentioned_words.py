@@ -14,6 +14,7 @@ from fedanswer.member.disclosure.masked_names import create_name_mask
 from fedanswer.member.disclosure.sentences import get_sentence_sides
 from fedanswer.member.disclosure.shapes import Mask
 from fedanswer.member.disclosure.word_secrets import (
+    LABEL_WORDS,
     MAX_SCOPE_LENGTH,
     WORD,
     has_name_neighbor,
@@ -45,6 +46,8 @@ _ROLE_MARKERS = parse_words(
 )
 _MENTIONING_WORDS = parse_words("plus word")
 _COPULA = re.compile(r"(?i) (?:has|is|was)\b")
+# A clause's whole subject, unlike the end of "the password on the account is ".
+_SUBJECT = re.compile(r"(?im)(?:^|[,;.] |\b(?:and|but) )the (?P<label>\w+) (?:is|was) \Z")
 _PREVIOUS_WORD = re.compile(r"([^\W_]+) \Z")
 _NAME_START = re.compile(r"[\w,] [A-Z][a-z]+ \Z")
 _NEXT_WORD = re.compile(r" ([^\W\d_]+)")
@@ -124,6 +127,9 @@ def _has_role(word: re.Match[str]) -> bool:
     if text.endswith((": ", "'s "), *window) or text.startswith((" :", " &", "'"), word.end()):
         return True
     if has_name_neighbor(text, *word.span()):
+        return True
+    subject = _SUBJECT.search(text, max(0, word.start() - MAX_SCOPE_LENGTH), word.start())
+    if subject and subject["label"].lower() in LABEL_WORDS:
         return True
     previous, following = _PREVIOUS_WORD.search(text, *window), _NEXT_WORD.match(text, word.end())
     if previous and (_is_modifier(previous[1]) or _NAME_START.search(text, *window)):

@@ -41,7 +41,7 @@ _PROSE = FUNCTION_WORDS.union(
     parse_words("monday tuesday wednesday thursday friday saturday sunday"),
     parse_words("dr hello let mr mrs ms okay please sorry thanks"),
 )
-_LABEL_WORDS = frozenset[str]().union(*read_phrases("shareable.toml")["labels"].values())
+LABEL_WORDS = frozenset[str]().union(*read_phrases("shareable.toml")["labels"].values())
 # These nouns name an aspect of a password: "password expiry".
 _ABSTRACT_NOUN = re.compile(r"\w{3,}(?:[st]ion|ment|ity|[ae]nce|ness|ing|ure|out|iry|ery|ault)")
 _LETTERS = r"(?:[A-Z]')?[^\W\d_]+(?:-[^\W\d_]{2,})?"
@@ -183,14 +183,14 @@ def is_possible_secret(
     key = text[start:end].lower()
     if len(key) < MIN_WORD_LENGTH or not _PROSE.isdisjoint(key.split()) or is_role(key):
         return False
-    if get_phrase_kind(key) or (not is_stated and (" " in key or key in _LABEL_WORDS)):
+    if get_phrase_kind(key) or (not is_stated and (" " in key or key in LABEL_WORDS)):
         return False
     if text.startswith(("'s", ":"), end) or _is_in_name(text, start, end):
         return False
     frequencies = get_frequencies(key.replace("'", ""))
     is_noun = get_word_classes(key) == WordClass.NOUN and not _ABSTRACT_NOUN.fullmatch(key)
     return (has_case and text[start:end].istitle() and not starts_sentence(text, start)) or (
-        key not in _LABEL_WORDS
+        key not in LABEL_WORDS
         and (
             (frequencies.name > 0 and not frequencies.is_word)
             or (is_noun and frequencies.word <= MAX_NOUN_SHARE)
@@ -273,7 +273,7 @@ def has_name_neighbor(text: str, start: int, end: int) -> bool:
 
 def _may_be_name(neighbor: re.Match[str]) -> bool:
     word, key = neighbor["word"], get_spelling_key(neighbor["word"])
-    if len(key) < 2 or is_role(key) or key in _LABEL_WORDS or get_phrase_kind(key):
+    if len(key) < 2 or is_role(key) or key in LABEL_WORDS or get_phrase_kind(key):
         return False
     frequencies = get_frequencies(key)
     if key in _PROSE:
