@@ -30,6 +30,19 @@ With the narrowed rule, those narratives have their recall again, and 8 of 96 ab
 
 The committed models are older than some masks and than the second tag's score, so `fit` writes similar models, and not these.
 
+## Result
+
+A figure *differs* if 95% of a paired bootstrap over the questions has one sign, which some of so many figures do by chance. `keywords` ran only with 12 silos, since both versions took over five minutes with 120.
+
+| Against 0.5.0 | Lower | Equal | Higher | Lower, and differs | Higher, and differs |
+|---|---|---|---|---|---|
+| 120 silos, word vectors | 54 | 549 | 85 | 9 | 9 |
+| 12 silos, no word vectors | 49 | 563 | 81 | 6 | 8 |
+
+No loss that differs exceeds 3 points. The largest are absent schemes that list a member (84.7% to 87.5%) and the listed precision of `schemes` (76.8 to 74.4), both without word vectors.
+The largest other loss of a headline figure is the recall of `reworded`, from 86 to 83, whose right answers rose from 85% to 90%. It and the listed precision of `composites`, 23.6 to 22.2, pay for the rule on unexplained words.
+`benchmarks.comparison.question_sets` loses none of 1,123 holders, and gains 4.
+
 ## Tests that the models were fitted to
 
 `anchors.py` has the texts of eight tests. `test_held_out_patterns.py` has three new cases of each shape, written before any run, and all were kept.
