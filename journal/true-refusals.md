@@ -30,7 +30,7 @@ A busy service now gets no first attempt with under 0.9 s. With a limit of 1.2 s
 **Deleting burst detection failed.** Only declared calls then wait. A `gather` of 5,000 plain calls, which the manual supports, had 3,476 and 3,833 refused against 20 silos, and none with detection.
 `is_bulk` is no equal replacement, since bulk calls get half of a member's limits. Letting all plain calls wait would break the 3 s of an open-loop overload. Both programs look alike at first, so a client that serves both must read the later arrivals.
 
-What changed is the evidence. A backlog was any 64 pending calls, which a fault also causes, so none counted near an outage. It now starts only with over 64 calls between two ticks of 50 ms, which is what `gather` and a task group do. It lasts while that many are pending.
+What changed is the evidence. A backlog was any 64 pending calls, which a fault also causes, so none counted near an outage. It now starts only with over 64 calls between two ticks of 50 ms, which is what `gather` and a task group do. It lasts while that many are pending. [A surge over a second](bugs/gradual-backlog-is-shed.md) now starts one too.
 A caller that saturates its own event loop delays the ticks, and so can still get results after 3 s.
 
 In 330 simulated runs on unused seeds, two fail, as they did before: faults on one seed take more capacity than the load leaves. One of them now refuses 145 calls, against 20. The `gather` took 8.3 and 9.6 s, against 7.1 and 7.7 s with the client of 0.5.0, on a busy machine.
@@ -55,10 +55,12 @@ Two runs whose clients shared the saturated CPUs with 260 silos had results afte
 
 ## What remains
 
-- A searched call can still time out, mostly when a sudden overload meets a large window, or many new clients. `overload_service` allows only `overloaded`, so it fails when that happens. With 20 silos and the service on one CPU, two runs had 82 and 19 such calls, all from the load's first 2.3 s, when 400 clients start.
+- A searched call could still time out when a sudden overload met many new clients, which [is now fixed](bugs/overload-onset-times-out-searched-calls.md). `overload_service` allows only `overloaded`, so it failed. With 20 silos and the service on one CPU, two runs had 82 and 19 such calls, all from the load's first 2.3 s, when 400 clients start.
   Each also refused one list of accounts of the light member, which is too costly for priority. The earlier code had 1 other refusal and none of the light member, at 822 calls/s, where the second run had 1,152.
   Three further pairs of runs on a busy machine showed no regression. 109, 37 and 40 refusals came at the deadline, against 106, 83 and 115 at `8cd5df74`, which called them `overloaded`. The light member had 1 refusal in all, against 3.
 - While the service is busy, a request that a coordinator loses is repeated only if later calls overtake it (`faults`, seed 79000094). [The attempts](national-faults.md#what-failed-lost-calls-in-a-busy-service) all repeated other calls needlessly.
+  Another counted a later answer from any root, not only the call's own. It left 2 of that seed's 5 refusals, and was reverted. A paused process loses no request on TCP, so only a faulty or dishonest coordinator causes this.
+- Two of 330 further simulated runs fail, as they did at `a7637dd8`. Both are outages: one's backlog has 18 `overloaded` calls, and the other ends two calls after 3.01 and 3.09 s.
 - A repeat of `wait_for_missed` waits behind its investigator's own undeclared backlog. Letting it pass would send all of a dead root's follow-ups at once.
 
 ## Leads that are no bugs
