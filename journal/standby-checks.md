@@ -39,6 +39,18 @@ A pair with 2M generated documents (2.4 GB) and 4 worker processes, under 10 que
 
 At that rate, 20M documents would need 50 s for such a switch-over (extrapolated), close to the 60 s after which a former primary resumes. It therefore waits 20 s for each million documents that its peer adopts.
 
+The guide's commands were then followed twice with 2M documents, on two shared cores, under 5 questions a second. Both files changed `sar` from `excerpt` to `exclude` and gained a phrase.
+Each question's record differs between the two sets of rules. The first run [needed three `switch-over` commands](bugs/switch-over-gives-up-on-large-index.md), and the second needed one.
+
+| | First run | Second run |
+|---|---|---|
+| The import | 534 s | 748 s |
+| A new standby's start and catch-up | 31 s | 35 s |
+| Until `switch-over` succeeded | 661 s | 798 s |
+| Answers that missed the member meanwhile | 44 of 3,547 | 31 of 4,030 |
+| Until the former primary had the new index | 40 s | 30 s |
+| Answers under the old rules afterwards, through a crash and another switch-over | 0 of 623 | 0 of 606 |
+
 `benchmarks.standby` with 100,000 documents, in three alternating runs with each fault twice. Seconds:
 
 | | 0.5.0 | With the checks |
