@@ -153,3 +153,10 @@ No run refused a question or answered wrongly, and every holder was listed.
 
 **120 members have not got their median back.** It is 1.38 times that of 0.4.0 here, and was about equal on a quieter host before 0.6.0's fixes. Whether the host or the fixes make that difference was not measured.
 The likely cost is [each root's batch in each tick](ticks.md#not-built), where 0.4.0 had one, and the second hop.
+
+The same job on a quiet host, `8cd5df74` against `bd6bd176`, in three alternating runs each. None had a refusal or a wrong answer, and the replicas took about 6.6 CPU ms a query in both.
+
+| Commit | p50, ms | p99, ms | Silos' CPU ms a query |
+|---|---|---|---|
+| `8cd5df74` | 62, 60, 57 | 170, 154, 129 | 23.8, 23.8, 23.6 |
+| `bd6bd176` | 60, 60, 57 | 205, 165, 142 | 23.5, 24.2, 23.4 |

@@ -235,6 +235,41 @@ Commit `2e6e6c75`, on the machines as they came. One silo machine lost about 60%
 **Why were one leaf's silos missed for 14 s after the provider's return?** The tenth run did not show it, and one machine cannot hold the handshakes of 2,700 silos.
 The build logs each root's unanswered silos by leaf, and each aggregator's state four times a second. The outage is repeated in several short loads.
 
+## The twelfth run
+
+Commit `c54343a6` with those logs, at 1,000 queries/s. Two loads of 170 s had seven outages of the provider. The first had no wrong answer, and 88.3% complete ones; one of the operator's machines had up to 64% steal. The second was not checked.
+
+- **No return showed the 14 s.** The returning silos' machines were 0% idle for about 7 s, with 61 processes starting on 8 cores, and the last silo was back after 8 to 15 s.
+- A leaf that shared one CPU with two busy loops showed the same signature: 313 batches of all roots lacked its silos. It was avoided only after 5 s.
+- So did the two leaves of a machine that had 48% steal and retransmitted 9% of its segments. One of them was never avoided, because two other leaves were.
+
+[The bug's entry](bugs/overdue-leaf.md) has the causes.
+
 ## The question for the thirteenth run
 
 **Does giving up an overdue leaf keep second answers complete, and does it start no storm?** Loads with and without the rule alternate, and the same three leaves are starved in each.
+
+## The thirteenth run
+
+Each root avoided the leaves that it found overdue for 10 s, without a vote. Three of the operator's eleven machines had 28 to 47% steal in the first load, and two had 32 and 39% in the second.
+
+| Load of 62 s | Result |
+|---|---|
+| With the rule | It collapsed twice: 36% complete, 3% refused, and 14,500 resends. Roots disagreed on four leaves, and the starved one found no place. |
+| Without | 6,600 resends. For 12 s, a starved leaf and the two of a stalled machine were in use, while leaves with late pings were avoided. It was not checked. |
+
+The hosts differed too much to blame the rule alone, but it was replaced by a vote. The second load showed that the order of the slow leaves is the main cause.
+
+## The fourteenth run
+
+**Does the vote do it?** Commit `da19ec3d`'s aggregators, on quiet hosts: the median machine had under 1% steal. The loads alternate, each after a cold start, and each has a provider's outage.
+
+A leaf that shared a CPU with busy loops kept up on these hosts. In eight such loads at 700 and 1,000 queries/s, no batch lacked eight healthy silos, with or without the rule.
+Six were checked, with no wrong answer and no refusal: with the rule 99.32 and 100% were complete, and without it 99.94 to 99.999%. The 99.32% was the first load after the import.
+
+So two leaves were stopped for 44 of every 50 ms, for 9 s each: one in a burst, and one in a burst while the restarted leaves were joining. These loads have 46 s at 1,000 queries/s.
+
+RESULTS
+
+**The last load showed another limit.** The four running stores were 96% busy from the provider's return to the load's end, and about 25 silos at a time waited for a reservation beyond their deadline. The last silo was back after over 20 s.
+The stores had reached 85 to 96% for one interval of 5 s in the earlier loads too. By then they held 45 GB each, and the returning store needed 39 s to check its log. No profile shows what the others did.

@@ -199,6 +199,6 @@ The machines are half idle and wait for each other, but a burst leaves them litt
 | The first 1.3 s of a provider's outage | 1,541 and 1,649 answers over 500 ms, which is alone the 1% that p99 allows. Without them, both loads had under 0.6% in their roots. | A quarter of the silos and two leaves are gone, so the quorum needs the resends. Its p99 was 479 and 904 ms then. [Not waiting for silent silos](failover.md#a-providers-outage) did not help. |
 | Steal | Three loads without events had a p99 of 500 to 529 ms at 4 to 7% steal. The tenth run's first 100 s, at 1%, had 0.3% over 500 ms in the roots, with four events. | Dedicated machines |
 | A starved machine of silos | One with 60% steal cost 0 to 7% of the answers their completeness | A real member does not share 8 cores with 59 others |
-| A provider's return | In one load, about one leaf's silos were missed for 14 s | Not traced |
+| A provider's return | It takes the stores from about 60% busy to 85 to 96%. In [one load of twelve](national-runs.md#the-fourteenth-run) they stayed saturated. | A profile of a store during the return |
 | The tick | It costs 50 ms on average. [Half of it](ticks.md#ticks-of-50-ms) took a third more of the silos' CPU time, and lost. | A silo's batch is [at 1.9 times its roofline](silo-national-cost.md) |
 | Bytes | A burst needs about 190 MB/s into each of the operator's machines, which carry 124 to 424 | [Lossless cuts](ticks.md#not-built) would save about 6% |

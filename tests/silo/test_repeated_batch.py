@@ -2,9 +2,11 @@
 
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
+from fedanswer.common.protocol.fanout import create_batch_key
 from fedanswer.common.protocol.grades import create_finding_reference, create_query_id
 from fedanswer.member.silo.release.finding_references import resolve_finding_references
 from tests.index.support import create_plan
@@ -18,6 +20,21 @@ async def test_four_attempts_that_are_each_resent_are_charged_once(harness):  # 
         section = replace(batch.sections[0], is_resent=is_resent)
         await harness.submit_batch(replace(batch, sections=[section]))
     assert harness.get_usage() == {ALICE: 3}
+
+
+@pytest.mark.parametrize(("attempt_count", "expected_count"), [(4, 3), (5, 6)])
+async def test_original_that_its_resend_overtook_is_no_further_attempt(
+    harness,  # noqa: F811
+    attempt_count,
+    expected_count,
+):
+    batch = create_batch(HIT)
+    for _ in range(attempt_count):
+        key = create_batch_key(batch.timestamp_s)
+        for is_resent in (True, False):
+            section = replace(batch.sections[0], batch_key=key, is_resent=is_resent)
+            await harness.submit_batch(replace(batch, sections=[section]))
+    assert harness.get_usage() == {ALICE: expected_count}
 
 
 async def test_finding_reference_resolves_to_the_record_of_the_last_reply(harness, tmp_path):  # noqa: F811

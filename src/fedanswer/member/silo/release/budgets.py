@@ -236,14 +236,12 @@ class Budgets:
         self, charge: Charge, search: Search, index: int, call: Call, monotonic_s: float
     ) -> Outcome | None:
         """Waive or charge one of several attempts of `call`, or return why it is refused."""
-        batch, result = charge.batch, charge.results[index]
-        if call.payment and call.payment.add_attempt(
-            result, monotonic_s, charge.resent_flags[index]
-        ):
+        batch, result, section = charge.batch, charge.results[index], charge.query_sections[index]
+        if call.payment and call.payment.add_attempt(result, monotonic_s, section):
             charge.payments[index] = call.payment
             charge.waived_indexes += bytes([index])
             return None
-        payment, askers = Payment([], 0, result, monotonic_s), [charge.askers[index]]
+        payment, askers = Payment([], 0, result, monotonic_s, section), [charge.askers[index]]
         lookup_count = search.get_field("lookup_counts")[index] + charge.shape_counts[index]
         max_count = search.get_field("max_finding_counts")[index]
         bulk_flags = batch.bulk_flags[index : index + 1]

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedanswer.common.protocol.answer import Outcome
+from fedanswer.common.protocol.fanout import Section
 from fedanswer.common.protocol.requests import MAX_CLOCK_SKEW_S
 from fedanswer.member.index.kernels.accounts import ENTRY_DTYPE
 from fedanswer.member.index.kernels.budgets import LOOKUPS, PASSAGES
@@ -43,19 +44,22 @@ class Payment:
     index: int
     result: Result
     charged_at_s: float
+    section: Section  # Of the attempt that paid.
     attempt_count: int = 1  # Zero once it is refunded.
     waiver_count: int = 0
 
-    def add_attempt(self, result: Result, monotonic_s: float, is_resent: bool) -> bool:
+    def add_attempt(self, result: Result, monotonic_s: float, section: Section) -> bool:
         """Return whether this payment now also covers an attempt that found `result`."""
+        was_overtaken = self.section.is_resent and self.section.batch_key == section.batch_key
+        is_copy = section.is_resent or was_overtaken
         is_waived = (
             self.attempt_count > 0
-            and (is_resent or self.waiver_count < MAX_WAIVER_COUNT)
+            and (is_copy or self.waiver_count < MAX_WAIVER_COUNT)
             and monotonic_s - self.charged_at_s <= WAIVER_INTERVAL_S
             and result == self.result
         )
         self.attempt_count += is_waived
-        self.waiver_count += is_waived and not is_resent
+        self.waiver_count += is_waived and not is_copy
         return is_waived
 
     def remove_attempt(self) -> None:
@@ -134,8 +138,8 @@ class Charge:
         return [(asker, plans[start:stop], day_number) for asker, (start, stop) in pairs]
 
     @cached_property
-    def resent_flags(self) -> list[bool]:
-        return [each.is_resent for each in self.batch.sections for _ in range(each.query_count)]
+    def query_sections(self) -> list[Section]:
+        return [each for each in self.batch.sections for _ in range(each.query_count)]
 
     @cached_property
     def results(self) -> list[Result]:
@@ -155,7 +159,8 @@ class Charge:
     def share_payment(self, index: int) -> None:
         """Let the charge of first attempt `index`, if it has been made, cover further attempts."""
         if self.charged_at_s is not None and index not in self.refusals:
-            payment = Payment(self.admissions, index, self.results[index], self.charged_at_s)
+            result, section = self.results[index], self.query_sections[index]
+            payment = Payment(self.admissions, index, result, self.charged_at_s, section)
             self.calls[index].payment = self.payments[index] = payment
 
     def refund_queries(self, indexes: list[int]) -> None:
