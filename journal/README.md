@@ -25,6 +25,7 @@ Bugs have [their own index](bugs/README.md). In each area, entries about replace
 | | [unquoted-text](unquoted-text.md) | Sentences that are found and never quoted, a row's columns, and the choice of an excerpt's sentences |
 | | [default-deny](default-deny.md) | Masking every value with digits that has no shareable label, and finding it only whole |
 | | [secret-words](secret-words.md) | Secret words, and the parties beside them |
+| | [remaining-leaks](remaining-leaks.md) | A further attempt at each known leak of text |
 | | [masked-names](masked-names.md) | Names that are masked and searchable |
 | | [regrouped-accounts](regrouped-accounts.md) | Accounts that a record divides differently |
 | | [masked-values](masked-values.md) | Masking on the digit stream, a label's scope, false all-clears and the lookup budget |
@@ -49,6 +50,8 @@ Bugs have [their own index](bugs/README.md). In each area, entries about replace
 | | [subject-search](subject-search.md) | Name variants, conjunctions and rarity, up to 20 million documents (replaced) |
 | | [hybrid-retrieval](hybrid-retrieval.md) | What embeddings gain and cost (replaced) |
 | Answers | [pattern-precision](pattern-precision.md) | The operating point of matches, the third blind set, and which passages a compact cell quotes |
+| | [restored-pattern-models](restored-pattern-models.md) | Restoring the pattern models of 0.5.0 |
+| | [derived-nicknames](derived-nicknames.md) | Nicknames that the table lacks |
 | | [typology-tags](typology-tags.md) | Learned typology tags and their lists, a benchmark of one style, and an excerpt for each listed member |
 | | [pattern-refit](pattern-refit.md) | Cues and the consortium's size as inputs of the model, and the wrong answers at 403M documents |
 | | [cue-weight](cue-weight.md) | The asker adds a typology's cues, and the enclave sums their IDF (partly replaced) |
@@ -65,6 +68,7 @@ Bugs have [their own index](bugs/README.md). In each area, entries about replace
 | | [retraction-rules](retraction-rules.md) | One check for retracted content, and one search for copies |
 | | [possible-copies](possible-copies.md) | A row that may be a retracted record is withheld |
 | | [export-times](export-times.md) | A file's time as evidence that an export is old |
+| | [snapshot-transaction](snapshot-transaction.md) | One commit for a snapshot of any size |
 | | [import-identity](import-identity.md) | The similarity matching of 0.4.0, which sources replaced |
 | | [import-structure](import-structure.md) | Tables, page layout and concealed text in imported files |
 | | [index-upgrade](index-upgrade.md) | Upgrading stored documents while the old release serves |
@@ -132,6 +136,7 @@ Bugs have [their own index](bugs/README.md). In each area, entries about replace
 | | [leaf-timing](leaf-timing.md) | When leaves send and report, false failovers, packet loss, and a model of the national fan-out |
 | | [ticks](ticks.md) | Ticks of 50 ms for 2,700 members |
 | | [failover](failover.md) | Complete answers while leaves, roots and silos fail |
+| | [overload-limits](overload-limits.md) | Limits under overload and outages that remain |
 | | [true-refusals](true-refusals.md) | True refusals |
 | | [caller-to-root](caller-to-root.md) | The time between a caller and its root |
 | | [one-machine-limits](one-machine-limits.md) | What limits the national load on one machine |

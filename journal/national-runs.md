@@ -239,7 +239,7 @@ The build logs each root's unanswered silos by leaf, and each aggregator's state
 
 Commit `c54343a6` with those logs, at 1,000 queries/s. Two loads of 170 s had seven outages of the provider. The first had no wrong answer, and 88.3% complete ones; one of the operator's machines had up to 64% steal. The second was not checked.
 
-- **No return showed the 14 s.** The returning silos' machines were 0% idle for about 7 s, with 61 processes starting on 8 cores, and the last silo was back after 8 to 15 s.
+- **No return showed the 14 s.** The returning silos' machines were 0% idle for about 7 s, with 61 processes starting on 8 cores, and the last silo was back after about 8 to 16 s.
 - A leaf that shared one CPU with two busy loops showed the same signature: 313 batches of all roots lacked its silos. It was avoided only after 5 s.
 - So did the two leaves of a machine that had 48% steal and retransmitted 9% of its segments. One of them was never avoided, because two other leaves were.
 
@@ -273,3 +273,7 @@ RESULTS
 
 **The last load showed another limit.** The four running stores were 96% busy from the provider's return to the load's end, and about 25 silos at a time waited for a reservation beyond their deadline. The last silo was back after over 20 s.
 The stores had reached 85 to 96% for one interval of 5 s in the earlier loads too. By then they held 45 GB each, and the returning store needed 39 s to check its log. No profile shows what the others did.
+
+## The question for the fifteenth run
+
+**What do the stores do while they are saturated by a provider's return?** The build has the sampler, and the outage is repeated so that the ledgers grow.

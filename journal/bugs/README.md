@@ -125,6 +125,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [damaged-name-gives-full-match](damaged-name-gives-full-match.md) | A first name beside `#N/A` gave a full match |
 | [date-column-ignored-by-filter](date-column-ignored-by-filter.md) | A date filter missed the rows of a table with `Alert Date` |
 | [date-phrase-read-as-other-range](date-phrase-read-as-other-range.md) | A date phrase was read as another range |
+| [date-uncovers-a-condition](date-uncovers-a-condition.md) | A date or a telephone after a condition uncovered it |
+| [debezium-read-outranks-later-change](debezium-read-outranks-later-change.md) | Debezium's initial read of a table outranked later changes |
 | [debezium-values-stay-encoded](debezium-values-stay-encoded.md) | Debezium's decimals, dates and tombstones were misread or rejected |
 | [decayed-index-column](decayed-index-column.md) | A decayed index column can change answers (replaced) |
 | [deceived-customers-source-account-is-sent](deceived-customers-source-account-is-sent.md) | A deceived customer's source account was sent |
@@ -148,6 +150,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [disjoint-dates-refusal](disjoint-dates-refusal.md) | The refusal of two disjoint date ranges did not name them |
 | [distant-deletion-time-deletes-live-row](distant-deletion-time-deletes-live-row.md) | A `deleted_at` that stands for no time deleted a live row |
 | [dotted-time-is-ordered-as-release-number](dotted-time-is-ordered-as-release-number.md) | Times with dots were ordered as release numbers |
+| [dry-run-confirmation-releases-possible-copy](dry-run-confirmation-releases-possible-copy.md) | The confirmation that a dry run asked for released a possible copy |
 | [dry-run-ignores-earlier-batches](dry-run-ignores-earlier-batches.md) | A dry run did not see its own earlier batches |
 | [dry-run-ignores-stored-records](dry-run-ignores-stored-records.md) | `--dry-run` did not predict a refused ID |
 | [duplicate-members-poison-key-rotation](duplicate-members-poison-key-rotation.md) | One unauthenticated request made the next storage key need every share |
@@ -215,11 +218,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [frame-burst-stops-enclave](frame-burst-stops-enclave.md) | A burst of small frames stopped an enclave |
 | [free-lookups-read-a-mistyped-card](free-lookups-read-a-mistyped-card.md) | Free lookups read a mistyped card group by group |
 | [full-disk-hides-failed-watch](full-disk-hides-failed-watch.md) | On a full disk, a watch failed silently and a request was asked twice |
+| [full-disk-leaves-possible-copy-searchable](full-disk-leaves-possible-copy-searchable.md) | After a retraction on a full disk, its possible copy was still cited |
 | [full-export-cannot-redact-after-deleted-row](full-export-cannot-redact-after-deleted-row.md) | A full export could not redact a row next to a deleted one |
 | [full-gateway-disk-loses-history-entries](full-gateway-disk-loses-history-entries.md) | A full gateway disk lost a case's answer and a screening's progress |
+| [full-write-journal-loses-entries](full-write-journal-loses-entries.md) | A gateway with a full disk lost the history entries beyond about 2,000 |
 | [function-word-secret-is-quoted](function-word-secret-is-quoted.md) | A secret such as `Whatever` was quoted as a reply |
 | [gateway-casework-wrong-results](gateway-casework-wrong-results.md) | Cases, watches and screenings showed wrong results |
 | [gateway-keeps-incomplete-requests](gateway-keeps-incomplete-requests.md) | The gateway kept a connection with unfinished headers |
+| [gradual-backlog-is-shed](gradual-backlog-is-shed.md) | A backlog that took a second to build up was shed |
 | [group-heading-marks-nothing](group-heading-marks-nothing.md) | A group heading marked nothing |
 | [group-heading-marks-unrelated-column](group-heading-marks-unrelated-column.md) | A group heading marked an unrelated column |
 | [grouped-report-marks-first-row](grouped-report-marks-first-row.md) | A grouped report marked only a group's first row |
@@ -256,6 +262,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [interrupted-snapshot-applies-in-part](interrupted-snapshot-applies-in-part.md) | A crash after the end of its input left a snapshot applied in part |
 | [interrupted-upgrade-forgets-deletions](interrupted-upgrade-forgets-deletions.md) | An interrupted upgrade left its deletions out of the ledger |
 | [isolated-silo-keeps-role-after-stall](isolated-silo-keeps-role-after-stall.md) | A silo without stores kept its role after its standby had stalled |
+| [item-number-joins-a-masked-value](item-number-joins-a-masked-value.md) | A list's item number joined the masked value after it |
 | [jira-table-shifts-headings](jira-table-shifts-headings.md) | A Jira table's headings labelled the wrong cells |
 | [join-reads-first-policy-page](join-reads-first-policy-page.md) | `silo join` read only the first page of policies |
 | [joint-account-title-misses-owner](joint-account-title-misses-owner.md) | A joint account's title missed its first owner |
@@ -267,6 +274,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [keyless-rows-rule-each-other-out](keyless-rows-rule-each-other-out.md) | Of two keyless rows that differed only in a birth date or a city, the last one hid the first |
 | [killed-waiting-snapshot-blocks-all-imports](killed-waiting-snapshot-blocks-all-imports.md) | A killed snapshot that waited for another blocked every import |
 | [label-hides-next-sentences-account](label-hides-next-sentences-account.md) | A label hid the next sentence's account, and missed a name in capitals |
+| [label-of-a-value-is-a-subject](label-of-a-value-is-a-subject.md) | The label of a value was searched as a name |
 | [labelled-row-returns-without-identifier-column](labelled-row-returns-without-identifier-column.md) | A retracted row with a label returned without its identifier |
 | [labelled-secret-formats-not-masked](labelled-secret-formats-not-masked.md) | Passwords and identity numbers were quoted in system formats |
 | [large-file-keeps-old-reading-after-upgrade](large-file-keeps-old-reading-after-upgrade.md) | A large file kept its old reading after the upgrade |
@@ -289,14 +297,18 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [line-joining-loses-or-leaks-values](line-joining-loses-or-leaks-values.md) | Joined lines lost labels and values |
 | [list-marker-removal-deletes-content](list-marker-removal-deletes-content.md) | Boxes, amounts and initials were deleted as list markers |
 | [listed-value-form-not-found](listed-value-form-not-found.md) | Attached characters hid a value |
+| [listeners-accept-bursts-late](listeners-accept-bursts-late.md) | A gateway, and a coordinator with few descriptors, accepted a burst of connections late |
 | [live-roots-refusal-becomes-search](live-roots-refusal-becomes-search.md) | A live root's refusal of a second answer made the client search again |
 | [load-hides-its-error](load-hides-its-error.md) | A standby test reported a timeout instead of its load's error |
+| [local-pair-shares-trust-directory](local-pair-shares-trust-directory.md) | A local cluster's pair shared its keys and trust directory |
+| [long-account-has-a-notice-in-every-screening](long-account-has-a-notice-in-every-screening.md) | A screening reported every long account as not searched, and free lookups read a spaced number by groups |
 | [long-command-reorders-earlier-files](long-command-reorders-earlier-files.md) | A long command reordered the files beside it |
 | [long-cr-mailbox-crashes-import](long-cr-mailbox-crashes-import.md) | A long mailbox with CR line ends crashed the import |
 | [long-list-is-refused-or-delays-others](long-list-is-refused-or-delays-others.md) | A list of 200,000 rows was refused, and a long one delayed other people |
 | [long-notice-list-freezes-gateway](long-notice-list-freezes-gateway.md) | A long list of notices froze a gateway |
 | [long-phrases-starve-light-member](long-phrases-starve-light-member.md) | One member's long phrases got a light member refused |
 | [long-questions-wait-without-limit](long-questions-wait-without-limit.md) | An overload of long questions took up to 32 s a call |
+| [longer-company-name-is-a-full-match](longer-company-name-is-a-full-match.md) | A company's name with a further leading word was a full match |
 | [lost-answer-disables-gateway](lost-answer-disables-gateway.md) | One lost answer disabled a person's history, cases and watches |
 | [lost-answer-hides-case-share](lost-answer-hides-case-share.md) | After a new profile, one lost answer ended its case's share |
 | [lost-key-recovery-drops-controls](lost-key-recovery-drops-controls.md) | The steps for a lost key lifted the member's blocks |
@@ -391,6 +403,8 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [old-file-completes-recovery](old-file-completes-recovery.md) | An old export with rows that were never imported completed a recovery |
 | [one-archive-credentials-stop-service](one-archive-credentials-stop-service.md) | One archive's credentials failed every archived fetch |
 | [open-pipe-hides-failed-commit](open-pipe-hides-failed-commit.md) | An open pipe hid a failed commit |
+| [open-pipe-leaves-possible-copies-outdated](open-pipe-leaves-possible-copies-outdated.md) | An open pipe changed a possible copy, and `status` did not show it |
+| [opening-surname-is-a-pattern-word](opening-surname-is-a-pattern-word.md) | A surname that opened a question was only a pattern word |
 | [option-object-loses-marking](option-object-loses-marking.md) | A pick list's option lost its marking |
 | [ordinary-flag-column-marks-row](ordinary-flag-column-marks-row.md) | A product's flag restricted its row |
 | [ordinary-name-variant-not-listed](ordinary-name-variant-not-listed.md) | A plural, a nickname or a shortened street was not even a possible match |
@@ -398,10 +412,15 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [other-city-in-json-is-full-match](other-city-in-json-is-full-match.md) | An address in pasted JSON matches another city (replaced) |
 | [other-party-qualifier-removes-holder](other-party-qualifier-removes-holder.md) | Another party's birth date or routing number removed the holder |
 | [outage-reports-stale-quorum-refusal](outage-reports-stale-quorum-refusal.md) | An outage was reported with an old `quorum_not_met` |
+| [overdue-leaf](overdue-leaf.md) | A leaf that answered pings, but did not deliver, kept its silos out of second answers |
 | [overload-on-10-cpus](overload-on-10-cpus.md) | The overload scenarios fail on 10 CPUs |
+| [overload-onset-times-out-searched-calls](overload-onset-times-out-searched-calls.md) | At the onset of an overload, searched calls timed out and a light member was refused |
 | [overloaded-call-is-charged](overloaded-call-is-charged.md) | A call that was refused as `overloaded` had been charged |
 | [overloaded-client-refuses-fetches](overloaded-client-refuses-fetches.md) | An overloaded client refused fetches |
+| [oversized-call-waits-for-parser](oversized-call-waits-for-parser.md) | An oversized request was refused as `overloaded` |
 | [oversized-record-fails-whole-batch](oversized-record-fails-whole-batch.md) | One request failed the other questions of its batch |
+| [overtaken-original-uses-free-repeat](overtaken-original-uses-free-repeat.md) | A call was charged twice after a resend overtook its original |
+| [own-lawyers-thread-confirms-a-guess](own-lawyers-thread-confirms-a-guess.md) | A guess was confirmed in a thread with the member's own lawyer |
 | [padded-id-undoes-retraction](padded-id-undoes-retraction.md) | A padded ID undid a retraction |
 | [padded-key-differs-between-formats](padded-key-differs-between-formats.md) | A padded key had another ID in JSON than in CSV |
 | [padded-policy-stops-service](padded-policy-stops-service.md) | One member padded a policy's signatures, and clients got no answer |
@@ -467,6 +486,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [proposal-ignores-lapsed-member](proposal-ignores-lapsed-member.md) | A proposal counted a lapsed member toward the quorum |
 | [proxy-never-loads-late-credentials](proxy-never-loads-late-credentials.md) | A proxy that started without credentials never loaded them |
 | [purpose-with-name-reaches-logs](purpose-with-name-reaches-logs.md) | A purpose with a name reached other members' logs |
+| [question-about-own-case-sends-the-victim](question-about-own-case-sends-the-victim.md) | A question about the asker's own case sent its only name |
 | [question-drops-identifier-without-notice](question-drops-identifier-without-notice.md) | An identifier beside a subject was dropped |
 | [question-inside-story-sends-tax-id](question-inside-story-sends-tax-id.md) | A question inside a narrative sent the victim's tax ID |
 | [question-invents-qualifier](question-invents-qualifier.md) | The parser invented a qualifier |
@@ -499,6 +519,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [recovery-takes-misread-copy-for-correction](recovery-takes-misread-copy-for-correction.md) | A recovery took a copy without a column for a correction |
 | [recovery-with-repeated-rows-never-ends](recovery-with-repeated-rows-never-ends.md) | Identical rows made a recovery endless |
 | [redaction-in-later-batch-leaves-original](redaction-in-later-batch-leaves-original.md) | A redaction in a later batch left its original |
+| [refit-lowers-pattern-quality](refit-lowers-pattern-quality.md) | The refitted pattern models were worse than those of 0.5.0 |
 | [refund-sends-victims-account](refund-sends-victims-account.md) | The account that received a victim's refund was sent |
 | [refunded-transfers-destination-is-not-searched](refunded-transfers-destination-is-not-searched.md) | The destination of a refunded transfer is not searched (partly open) |
 | [refusal-leaves-stale-preview](refusal-leaves-stale-preview.md) | A refused question had no preview, or that of earlier text |
@@ -597,6 +618,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [row-returns-without-equal-column](row-returns-without-equal-column.md) | A retracted row returned without one of two text columns |
 | [row-without-its-marking-column-lifts-restriction](row-without-its-marking-column-lifts-restriction.md) | A row that did not show a marking lifted it |
 | [row-without-version-overrides-stored-version](row-without-version-overrides-stored-version.md) | A row without a readable version counted as the newest |
+| [rows-with-one-id-keep-latest-date](rows-with-one-id-keep-latest-date.md) | Rows that differed only in a date column kept the latest date |
 | [ruled-pdf-cell-paragraphs-withheld-together](ruled-pdf-cell-paragraphs-withheld-together.md) | The paragraphs of a cell were withheld together |
 | [sar-attachment-after-footer-is-quoted](sar-attachment-after-footer-is-quoted.md) | An attached SAR was quoted below a stock footer |
 | [sar-elements-dropped-silently](sar-elements-dropped-silently.md) | A SAR batch's other elements were dropped silently |
@@ -639,6 +661,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [secret-after-a-hesitation-is-quoted](secret-after-a-hesitation-is-quoted.md) | A secret was quoted after a withheld prompt and a hesitation |
 | [secret-after-other-value-not-masked](secret-after-other-value-not-masked.md) | A secret after another value was quoted |
 | [secret-without-known-label](secret-without-known-label.md) | A secret without a known label is quoted |
+| [secret-word-in-an-unusual-wording-is-quoted](secret-word-in-an-unusual-wording-is-quoted.md) | A secret word was quoted unless a rule listed its wording |
 | [section-314-b-request-is-withheld](section-314-b-request-is-withheld.md) | The standard request under section 314(b) was withheld |
 | [selection-split-at-comma](selection-split-at-comma.md) | `--select` split a candidate at its comma |
 | [sequence-number-of-reference-matches-account](sequence-number-of-reference-matches-account.md) | A reference's sequence number matched an account |
@@ -655,6 +678,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [short-question-sends-victim](short-question-sends-victim.md) | A short question sent the asker's own victim without a selection |
 | [short-quorum-query-stalls-others](short-quorum-query-stalls-others.md) | One asker without a quorum turned a paused silo into an outage |
 | [short-quotation-drops-identifier](short-quotation-drops-identifier.md) | A short quotation's telephone or account was not searched |
+| [short-stall-fails-wait-for-all](short-stall-fails-wait-for-all.md) | A stall of one second failed a question that waited for a silent silo |
 | [signed-user-info-refuses-sign-in](signed-user-info-refuses-sign-in.md) | Signed UserInfo locked people out |
 | [silent-provider-delays-every-question](silent-provider-delays-every-question.md) | A silent identity provider delayed every question by 10 s |
 | [silo-accepts-commands-of-other-release](silo-accepts-commands-of-other-release.md) | A silo took another release's commands |
@@ -669,12 +693,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [small-pdf-text-loses-letters](small-pdf-text-loses-letters.md) | Small PDF text lost letters |
 | [snapshot-deletes-newer-feed-record](snapshot-deletes-newer-feed-record.md) | A snapshot deleted a record that the feed had added after the export |
 | [snapshot-deletes-unordered-feed-record](snapshot-deletes-unordered-feed-record.md) | A snapshot deleted a feed's newer record if their versions had no common order |
+| [snapshot-replaces-mode-of-job](snapshot-replaces-mode-of-job.md) | One snapshot made a daily job of changes delete its source |
 | [sorted-answer-gives-invalid-receipt](sorted-answer-gives-invalid-receipt.md) | A sorted answer gave an invalid receipt |
 | [spare-yields-to-removed-platform](spare-yields-to-removed-platform.md) | A restarted spare yielded to a machine whose platform was removed |
 | [spark-markers-and-uncommitted-files](spark-markers-and-uncommitted-files.md) | Spark's `_SUCCESS` blocked snapshots, and its uncommitted files were imported |
 | [spelling-shows-a-masked-name](spelling-shows-a-masked-name.md) | The spelling of a match showed a masked name |
 | [split-images-leave-old-key](split-images-leave-old-key.md) | A changed key kept its old record if the update's images were in two imports |
 | [split-name-joins-fields-of-two-people](split-name-joins-fields-of-two-people.md) | The name fields of two people were joined |
+| [split-pair-signs-two-proposals](split-pair-signs-two-proposals.md) | Each machine of a split pair signed its own proposal |
 | [staged-text-outlives-takeover](staged-text-outlives-takeover.md) | Retracted text stayed on the disk after a takeover |
 | [stale-case-share-exposes-answers](stale-case-share-exposes-answers.md) | A stale case share opened answers that nobody shared |
 | [stale-policy-confirms-revocations](stale-policy-confirms-revocations.md) | An earlier policy could confirm revocations |
@@ -688,6 +714,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [standby-compares-logs-by-size](standby-compares-logs-by-size.md) | A standby that was in sync lacked release records and threads |
 | [standby-exits-on-copied-address](standby-exits-on-copied-address.md) | A standby that was in sync exited at its takeover |
 | [standby-ignores-damaged-catalog](standby-ignores-damaged-catalog.md) | A standby with a damaged catalog was in sync, and exited at its takeover |
+| [standby-misses-silently-altered-log](standby-misses-silently-altered-log.md) | A running standby did not notice a log that its disk had altered |
 | [standby-serves-old-disclosure](standby-serves-old-disclosure.md) | A standby took over with `[disclosure]` rules that the member had replaced |
 | [standby-signs-second-proposal](standby-signs-second-proposal.md) | After a switch-over, a member signed two proposals for one version |
 | [start-verifies-every-revocation](start-verifies-every-revocation.md) | An aggregator's start verified every revocation |
@@ -718,6 +745,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [supplement-loses-corroborated-match](supplement-loses-corroborated-match.md) | Without word vectors, a supplement lost possible matches of a pattern |
 | [surname-sar-withheld](surname-sar-withheld.md) | A party with the surname Sar was withheld |
 | [switch-over-abandons-reindexing](switch-over-abandons-reindexing.md) | A large pair could not change its `[disclosure]` rules |
+| [switch-over-gives-up-on-large-index](switch-over-gives-up-on-large-index.md) | `switch-over` failed after 300 s while the standby built its index |
 | [tag-list-loses-marking](tag-list-loses-marking.md) | A tag list and negative names lost a marking |
 | [takeover-contact-on-file-is-not-searched](takeover-contact-on-file-is-not-searched.md) | An offender's contact on file was withheld |
 | [takeover-restores-lifted-control](takeover-restores-lifted-control.md) | A takeover brought back a lifted pause, block or veto |
@@ -753,11 +781,13 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [unchanged-placeholder-erases-rows-that-leave-export](unchanged-placeholder-erases-rows-that-leave-export.md) | A stored placeholder erased the rows that left its export |
 | [unchecked-item-before-box-is-full-match](unchecked-item-before-box-is-full-match.md) | An unchecked item of a form was a full match (partly open) |
 | [unchecked-reimport-reverts-correction](unchecked-reimport-reverts-correction.md) | Repeating an unchecked import reverted corrections |
+| [undated-records-omitted-silently](undated-records-omitted-silently.md) | A date filter omitted undated records without naming their member |
 | [unimproved-answer-ends-later-waits](unimproved-answer-ends-later-waits.md) | After a fruitless `wait_for_missed`, no later call added a silo |
 | [unit-letter-becomes-direction](unit-letter-becomes-direction.md) | A unit was read as a house number |
 | [unit-masks-house-number](unit-masks-house-number.md) | A unit before an address masked its house number |
 | [unknown-signing-key-refused-or-waits](unknown-signing-key-refused-or-waits.md) | A token of a new signing key got 401, or waited 10 s for a hung provider |
 | [unlabelled-last-four-misses-card](unlabelled-last-four-misses-card.md) | `****6467` does not find a card (open) |
+| [unlisted-nickname-is-missed](unlisted-nickname-is-missed.md) | A nickname that the table lacks was not listed |
 | [unpunctuated-transcript-withheld-whole](unpunctuated-transcript-withheld-whole.md) | A transcript without punctuation was withheld whole |
 | [unqueued-retraction-loses-text-key](unqueued-retraction-loses-text-key.md) | A retraction that the ledger refused still erased its text |
 | [unquoted-comma-shifts-marking](unquoted-comma-shifts-marking.md) | An unquoted comma moved a marking |
@@ -787,12 +817,15 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [upgrade-treats-unreadable-file-as-gone](upgrade-treats-unreadable-file-as-gone.md) | The upgrade took an unreadable file for a deleted one |
 | [upgraded-silo-waits-for-unrepeatable-import](upgraded-silo-waits-for-unrepeatable-import.md) | An upgraded silo waited for an import that no reader could repeat |
 | [upper-case-name-unmasks-health-condition](upper-case-name-unmasks-health-condition.md) | A health condition after a name in upper case is not masked |
+| [usage-falls-at-switch-over](usage-falls-at-switch-over.md) | Usage fell at a switch-over to a machine that had been fenced |
 | [usage-omits-new-investigator](usage-omits-new-investigator.md) | `usage` omits a new investigator after the loss of a silo's disk and an aggregator |
 | [user-name-masked-as-password](user-name-masked-as-password.md) | A user name in a password's position was not found |
 | [validity-date-becomes-filter](validity-date-becomes-filter.md) | A document's validity became a filter |
 | [value-in-turn-prefix-not-masked](value-in-turn-prefix-not-masked.md) | A value in a turn's prefix was quoted |
 | [value-joined-to-another-field](value-joined-to-another-field.md) | A value that touched another field missed its holder |
+| [vanished-disk-leaves-standby-without-logs](vanished-disk-leaves-standby-without-logs.md) | A process whose disk had vanished declared a standby without its last releases in sync |
 | [variants-of-fixed-answers](variants-of-fixed-answers.md) | Variants of fixed bugs still gave wrong answers |
+| [verb-list-decides-a-secrets-recipient](verb-list-decides-a-secrets-recipient.md) | A list of verbs confirmed a secret, and lost a recipient |
 | [verification-method-masks-accounts](verification-method-masks-accounts.md) | A method of verification masked a transfer's accounts |
 | [veto-of-stopped-silo-misses-standby](veto-of-stopped-silo-misses-standby.md) | A stopped silo's veto never reached its standby |
 | [veto-removal-misses-old-profile](veto-removal-misses-old-profile.md) | A lifted veto never reached a profile of 0.3.0 |

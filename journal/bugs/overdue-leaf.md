@@ -7,7 +7,7 @@
 **Cause:** there were two.
 
 - Any message counted as a sign of life. A starved leaf was up to 3.9 s behind, but never silent, and counted the votes against it as late. Once it was avoided, its open batches were not sent again.
-- Only an eighth of the leaves are avoided, and they were chosen by key. Two leaves whose pings were merely late held both places, while two others delivered nothing for 8 s. A restarted machine's two leaves call themselves slow for as long as silos keep returning, which was those 14 s.
+- Only an eighth of the leaves are avoided, and they were chosen by key. Two leaves whose pings were merely late held both places, while two others missed most deadlines for 6 s and more. A restarted machine's two leaves call themselves slow for as long as silos keep returning, which was those 14 s.
 
 **Fix:** 1.3 s after a batch left, its root compares the leaves' shares of silos without a response. It gives up a leaf that exceeds the median by a quarter, sends its open batches through others, and uses it again only after it has read the vote.
 That vote, and the one after a timeout, last 20 s instead of 10. The leaf then publishes that it has failed, and all roots avoid such leaves first.

@@ -90,3 +90,15 @@ async def test_overdue_leaves_are_given_up_an_eighth_at_a_time(harness, advance_
     advance_clock(OVERDUE_S + 0.1)
     harness.run_ticks()
     assert sorted(len(list_leaves(harness, batch, silos[0])) for silos in stuck) == [1, 1, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A known issue")
+async def test_second_answer_has_the_silos_of_many_overdue_leaves(harness, advance_clock):
+    batch = harness.send_batch()
+    stuck = [list_silos(node) for node in harness.nodes[1:5]]
+    harness.send_replies(batch, *SILOS.difference(*stuck))
+    run_reviews(harness, advance_clock, 2 * OVERDUE_S)
+    for node in harness.nodes[1:5]:
+        node.is_paused = True
+    harness.send_replies(batch, *SILOS)
+    assert set(list_outcomes(batch)) == {"CONTRIBUTED"}
