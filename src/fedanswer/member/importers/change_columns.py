@@ -67,6 +67,13 @@ _OPERATION_NAME = re.compile(
     r"|(?:sys|header)?change(?:type|op|oper|operation)"
 )
 _UNCLEAR_OPERATION = re.compile(r"operation(?:[ _]?type)?", re.I)
+# No table names a column of its own so.
+_CONNECTOR_COLUMN = re.compile(
+    r"_.*|.*\$.*|(?:airbyte|cdc|hvr|header|meta(?:data)?|sys)_.*|row_?kind", re.I
+)
+_DEBEZIUM_OPERATION = "__op"
+_LOG_TIME_NAME = "loggedat"
+_EVENT_TIME_NAME = re.compile(r"(?:(?:event|logged|recorded)(?:at|ts|time|timestamp)|ts)(?:utc)?")
 _SQL_SERVER_OPERATION = "__$operation"
 _SQL_SERVER_CODES = {"1": "delete", "3": "updatepreimage", "4": "updatepostimage"}
 _FLINK_CODES = {"-U": "updatebefore", "+U": "updateafter"}
@@ -115,6 +122,8 @@ class ChangeColumns(NamedTuple):
     coded_operations: list[int]
     update_flags: list[int]
     unclear_operations: list[int]  # Those of `operations` that may be a payment's.
+    row_operations: list[int]  # The row's own, in an event whose envelope has the operation.
+    log_times: list[int]
     table_indexes: list[int]  # They name the table of a change event.
     is_event: bool  # A row is a change, and not the state of a record.
     has_commit_version: bool  # The version is that of the change, and no column of the record.
@@ -123,7 +132,7 @@ class ChangeColumns(NamedTuple):
 
     def list_indexes(self) -> list[int]:
         flags = [*self.deletion_flags, *self.operations, *self.coded_operations, *self.update_flags]
-        flags += self.table_indexes + self.binlog_indexes
+        flags += self.table_indexes + self.binlog_indexes + self.row_operations + self.log_times
         return flags if self.version_index is None else [self.version_index, *flags]
 
     def read_operation(self, cells: Sequence[object]) -> Operation:
@@ -143,6 +152,12 @@ class ChangeColumns(NamedTuple):
             return Operation.BEFORE_IMAGE
         if is_deleted or any(_is_deleted(cells[index]) for index in self.deletion_flags):
             return Operation.DELETE
+        if any(read_flag(cells[index]) in _DELETIONS for index in self.row_operations):
+            cause = (
+                "a column of the row names a deletion, but its event does not; set "
+                "--column is_deleted=COLUMN if it deletes, and --column is_deleted= if not"
+            )
+            raise InputError("ambiguous_column", cause)
         is_update |= any(name in _POSTIMAGES for name in names)
         return Operation.AFTER_IMAGE if is_update else Operation.WRITE
 
@@ -204,7 +219,7 @@ def has_placeholder(cell: object) -> bool:
 
 
 def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> ChangeColumns:
-    """A declared column replaces the plainly named ones of its field."""
+    """A declared column replaces the plainly named ones of its field, but no envelope's."""
     names, declared = [normalize_name(cell) for cell in header], dict(column_map)
     candidates = [
         (priority, index, kind)
@@ -221,16 +236,24 @@ def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> Chan
     operations = [index for index, name in enumerate(names) if _OPERATION_NAME.fullmatch(name)]
     flags = [index for index, name in enumerate(names) if _DELETION_NAME.fullmatch(name)]
     unclear = [index for index in operations if _UNCLEAR_OPERATION.fullmatch(str(header[index]))]
+    log_times = _find_log_times(header, names, operations, unclear)
+    has_log = bool(log_times) or any(kind == _POSITION for _, _, kind in candidates)
+    envelope = [index for index in operations + flags if _is_envelope(header, index, has_log)]
+    row_operations = []
     if "is_deleted" in declared:
-        unclear = []
-        indexes = _find_indexes(names, declared["is_deleted"])
+        if not declared["is_deleted"] and len(envelope) == len(operations + flags):
+            envelope = [index for index in envelope if header[index] == _DEBEZIUM_OPERATION]
+        indexes, unclear = envelope + _find_indexes(names, declared["is_deleted"]), []
         operations = [index for index in indexes if index in operations]
         flags = [index for index in indexes if index not in operations]
+    elif any(index in operations or header[index] == "__deleted" for index in envelope):
+        row_operations = [i for i in operations if i not in envelope and names[i] != "op"]
+        operations, unclear = [index for index in operations if index not in row_operations], []
     coded = [index for index in operations if header[index] == _SQL_SERVER_OPERATION]
     update_flags = _find_indexes(names, _SNOWFLAKE_UPDATE_NAME) if operations else []
     tables = [index for index, cell in enumerate(header) if _TABLE_NAME.fullmatch(str(cell))]
     is_event = bool(operations) or any(header[index] == "__deleted" for index in flags)
-    columns = flags, operations, coded, update_flags, unclear, tables
+    columns = flags, operations, coded, update_flags, unclear, row_operations, log_times, tables
     has_commit_version = version_index is not None and bool(
         version_kind == _POSITION or _COMMIT_TIME_NAME.fullmatch(names[version_index])
     )
@@ -241,7 +264,7 @@ def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> Chan
         if cell in (f"__source_{name}", f"__{name}")
     ]
     binlog *= len(binlog) == len(BINLOG_NAMES)
-    events = (index for index, cell in enumerate(header) if cell == "__op" and has_commit_version)
+    events = (i for i in operations if header[i] == _DEBEZIUM_OPERATION and has_commit_version)
     return ChangeColumns(
         version_index,
         version_kind,
@@ -251,6 +274,28 @@ def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> Chan
         binlog,
         next(events, None),
     )
+
+
+def _find_log_times(
+    header: Sequence[object], names: list[str], operations: list[int], unclear: list[int]
+) -> list[int]:
+    """A change table has the time of the change beside the row's columns. Debezium's has none."""
+    if not operations or _DEBEZIUM_OPERATION in header:
+        return []
+    following = {index + 1 for index in operations if index not in unclear}
+    return [
+        index
+        for index, name in enumerate(names)
+        if name == _LOG_TIME_NAME or (index in following and _EVENT_TIME_NAME.fullmatch(name))
+    ]
+
+
+def _is_envelope(header: Sequence[object], index: int, has_log: bool) -> bool:
+    """A plain `op` may be a payment's, unless the row has a log time or position, or is of DMS."""
+    heading = str(header[index])
+    if heading.lower() == "op":
+        return (has_log or (index, heading) == (0, "Op")) and _DEBEZIUM_OPERATION not in header
+    return bool(_CONNECTOR_COLUMN.fullmatch(heading))
 
 
 def is_deleted_partition(path: str, column_map: ColumnMap) -> bool:

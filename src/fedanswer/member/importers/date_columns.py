@@ -31,7 +31,10 @@ _HEADING_WORDS = _TIME_WORDS | _RECORDING_WORDS | _RECORD_WORDS | _EVENT_WORDS
 
 
 def find_date_columns(header: Sequence[object], column_map: ColumnMap) -> list[int]:
-    """Return the indexes of the columns that may date a row. An event's follow the record's."""
+    """Return the indexes of the columns that may date a row.
+
+    The record's precede an event's, and those precede a bare `ts`. A bare `dt` dates a load.
+    """
     ranked = []
     for index, heading in enumerate(() if "created_at" in dict(column_map) else header):
         words = (
@@ -40,10 +43,10 @@ def find_date_columns(header: Sequence[object], column_map: ColumnMap) -> list[i
         if (
             words <= _HEADING_WORDS
             and words & (_TIME_WORDS | _RECORDING_WORDS)
-            and words != {"time"}
+            and words not in ({"time"}, {"dt"})
         ):
-            ranked.append((bool(words & _EVENT_WORDS), index))
-    return [index for _, index in sorted(ranked)]
+            ranked.append((words <= _TIME_WORDS, bool(words & _EVENT_WORDS), index))
+    return [index for *_, index in sorted(ranked)]
 
 
 def read_inferred_date(

@@ -26,9 +26,14 @@ def _select_options(options: ImportOptions, keys: tuple[object, ...]) -> ImportO
     fields = {
         field
         for field, column in options.column_map
-        if (normalize_name(column) in names if column else field not in {*keys} & {"id", "type"})
+        if (normalize_name(column) in names if column else field not in keys)
     }
-    return replace(options, column_map=tuple(p for p in options.column_map if p[0] in fields))
+    pairs = [pair for pair in options.column_map if pair[0] in fields]
+    # Doubtful columns stay disabled. An empty declaration does not disable `is_restricted` itself.
+    for field, column in (("is_deleted", "is_deleted"), ("is_restricted", "")):
+        if field in keys and (field, "") in options.column_map:
+            pairs.append((field, column))
+    return replace(options, column_map=tuple(pairs))
 
 
 def _parse_record(source: Source, record: object, options: ImportOptions) -> Iterable[Change]:

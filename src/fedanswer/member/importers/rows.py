@@ -99,6 +99,7 @@ def find_row_layout(header: Sequence[object], column_map: ColumnMap) -> RowLayou
     field_labels = [column.label for column in fields]
     fields += find_qualifier_columns(header, column_map, fields, text_indexes)
     date_indexes = [] if "created_at" in layout.indexes else find_date_columns(header, column_map)
+    date_indexes = [index for index in date_indexes if index not in changes.log_times]
     field_indexes = [index for column in fields for index in column.indexes]
     used_indexes = chain(changes.list_indexes(), attributes.values(), field_indexes, date_indexes)
     used = {header[index] for index in used_indexes}
@@ -222,7 +223,7 @@ def _build_deletion(source: Source, columns: RowLayout, cells: Sequence[object])
     if not (source.is_deleted or "is_deleted" in dict(source.options.column_map)):
         indexes = {*changes.deletion_flags, *changes.operations, *changes.update_flags}
         names = [str(columns.header[index]) for index in sorted(indexes)]
-        cause = f"columns {names} delete records; --column is_deleted= ignores them"
+        cause = f"columns {names} delete records; --column is_deleted= ignores the table's own"
         source.add_notice_once("deleted_rows", cause)
     deletion = Deletion(read_id(source, columns, cells))
     if not columns.is_keyed:
