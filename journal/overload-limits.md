@@ -23,7 +23,7 @@ The records of 0.5.0 admitted these. Each was read again in the code of 0.6.0, a
 | No answer is saved while one store is down and another is full | [P2 needs two disks](full-store-disk.md) |
 | Saves are slow while a store and 675 silos return, and a boot grows without archives | [The attempts](store-tails.md) cut both, and miss the target |
 | Above 256 members, a link that drops every packet costs 5 s | Earlier verdicts [caused a storm of resends](leaves.md#slow-is-not-dead) |
-| A silo without spare CPU time falls behind | [One cause is fixed](bugs/throttled-silos.md). A quota forfeits what a period leaves unused, which no scheduling in the silo can regain. |
+| A silo without spare CPU time falls behind | [One cause is fixed](bugs/throttled-silos.md). With five of 24 silos at 1.2 times their use and jitter, all 3,970 answers of a run on five CPUs were complete. The original run, with 120 silos on an idle machine, was not repeated. |
 
 ## Leads that are no bugs
 

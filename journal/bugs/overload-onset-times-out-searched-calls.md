@@ -27,8 +27,9 @@ These are all runs of `overload_service` with 20 silos of 2,000 documents, the s
 | The fix * | 100; 255 | **13**, when capacity halved after 16 s | 0 | Failed |
 | The fix | 384; 462 | 0 | 0 | Passed |
 | The fix | 384; **310** | 0 | 0 | Failed by its throughput, with a limit of 346 |
+| The fix | 384; **338** | 0 | 0 | The same |
 
-No run of the fix had another refusal at the onset. These runs cannot tell a loss of throughput from the machine's noise.
+No run of the fix had another refusal at the onset of that phase, but the last one's ramp had 26, at 538 a second. **Two runs missed the throughput.** The one run of `a7637dd8` had a lower limit, so these runs cannot tell a cost of the fix from the machine's noise. The onset still answers about a third fewer calls for 3 s, since refusals share the service's one CPU.
 
 **Cost:** A call that has waited at a saturated root is refused up to 0.4 s sooner. A light call's third refusal slows its client's other calls for 2.8 s.
 
