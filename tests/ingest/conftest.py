@@ -3,7 +3,10 @@ import pytest
 from tests.silo.machines import Machine, Stores
 
 pytest.register_assert_rewrite(
-    "tests.ingest.command_machine", "tests.ingest.exports", "tests.ingest.stock_rows"
+    "tests.ingest.command_machine",
+    "tests.ingest.copy_forms",
+    "tests.ingest.exports",
+    "tests.ingest.stock_rows",
 )
 
 

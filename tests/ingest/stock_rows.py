@@ -4,6 +4,7 @@ from collections import Counter
 from itertools import count
 
 from fedanswer.common.protocol.document import Document, Field
+from tests.ingest.copy_forms import FIRST_FORM_NUMBER
 from tests.ingest.exports import ROW_LABEL, Record, parse_record
 from tests.ingest.test_earlier_retractions import store_as_earlier_release
 from tests.ingest.test_lifting import format_rows
@@ -85,4 +86,5 @@ class StockRowHistory:
         records = map(parse_record, self.machine.read_texts().values())
         expected = [Record(number, number) for number in self.summaries]
         expected += (d for n, d in self.disputes.items() if n not in self.withheld_accounts)
-        assert Counter(d for d in records if d.number >= FIRST_NUMBER) == Counter(expected)
+        records = (d for d in records if FIRST_NUMBER <= d.number < FIRST_FORM_NUMBER)
+        assert Counter(records) == Counter(expected)

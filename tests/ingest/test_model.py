@@ -32,6 +32,7 @@ from fedanswer.member.storage import record_copies, retraction_items
 from fedanswer.member.storage.distinct_rows import Match
 from tests.index.support import find_ids
 from tests.ingest.command_machine import CommandMachine
+from tests.ingest.copy_forms import CopyFormHistory
 from tests.ingest.exports import ExportHistory, Record, decode_number, parse_record
 from tests.ingest.stock_rows import FIRST_NUMBER, StockRowHistory
 from tests.silo.machines import Machine, Stores
@@ -140,6 +141,7 @@ class History:
         self.exports = ExportHistory(machine, directory, random, numbers, self.retracted_numbers)
         self.exports.counts = self.counts
         self.stock_rows = StockRowHistory(machine, directory, Random(f"stock {seed}"), self.counts)
+        self.copy_forms = CopyFormHistory(machine, directory, Random(f"forms {seed}"), self.counts)
 
     def store_earlier_releases(self):
         """A retraction of release 0.4.0 names no source, so it concerns all without a key."""
@@ -184,6 +186,7 @@ class History:
             self.check_documents()
             self.exports.run_step()
             self.stock_rows.run_step()
+            self.copy_forms.run_step()
             self.check_documents()
 
     def read_texts(self):
@@ -199,6 +202,7 @@ class History:
         self.check_retractions()
         self.exports.check_documents()
         self.stock_rows.check_documents()
+        self.copy_forms.check_documents()
 
     def check_index(self):
         ids = find_ids(self.machine.collection, "wire", top_k=64)
@@ -501,6 +505,7 @@ class History:
         machine, texts = self.machine, self.machine.read_texts()
         machine.replace_disk(self.random.choice(self.backups))
         self.stock_rows.recover_sources()
+        self.copy_forms.recover_sources()
         self.counts["restore", machine.is_complete] += 1
         for source, rows, mode in self.random.choices(
             list(self.files.values()) or [[None] * 3], k=4
@@ -606,6 +611,7 @@ def test_ready_silo_equals_the_model(tmp_path, first_seed):
     assert counts["restore", False] and counts["crash", 1] and counts["crash", 3]
     assert counts["old", "recovery_incomplete"] and counts["export", "confirmation_required"]
     assert counts["retracted copies", 2] and counts["released", True]
+    assert counts["copy form", (2, True)] and counts["copy form", (2, False)]
 
 
 @pytest.mark.timeout(300 + 60 * CLUSTER_STEP_COUNT)
@@ -653,6 +659,8 @@ MUTATIONS = [
     (tracker, "list_corrections", lambda *arguments: []),
     # A retraction and `export-log` reach every copy.
     (retraction_items, "split_copies", group_nothing),
+    (record_copies, "read_deleted_keys", lambda tombstone: ([2], [])),
+    (record_copies, "compute_key_digest", lambda document_id: 0),
     # They destroy no row that may be another record, and withhold it until a confirmation.
     (record_copies, "classify_matches", classify_as_copies),
     (upgrade_review, "classify_retracted", classify_as_copies_of_store),

@@ -4,10 +4,10 @@ from itertools import permutations
 from random import Random
 
 import pytest
-from msgspec.structs import replace
 
 from fedanswer.common.errors import FedanswerError
 from fedanswer.member.storage.retraction_items import list_copy_references
+from tests.ingest.copy_forms import remove_copy_keys
 from tests.support import expect_error
 
 SECRET, OTHER, NEW = (f"Account 7110005{number} received a wire." for number in range(3))
@@ -80,11 +80,8 @@ def test_retraction_removes_exactly_the_copies_that_it_blocks(
 def test_retraction_of_a_former_path_reaches_the_moved_file(machine, import_snapshot, has_copy_key):
     import_snapshot({"open/a.txt": SECRET, "b.txt": OTHER})
     import_snapshot({"closed/a.txt": SECRET, "b.txt": OTHER})
-    if not has_copy_key:  # As in release 0.5.0.
-        store = machine.collection.store
-        [tombstone] = store.read_by_ids(store.snapshot, ["open/a.txt"]).values()
-        text = tombstone.text[: tombstone.text.rindex("\0") + 17]
-        machine.collection.add_documents([replace(tombstone, text=text)])
+    if not has_copy_key:
+        remove_copy_keys(machine, "open/a.txt")
     assert list_copies(machine, "open/a.txt", ["closed/a.txt", "b.txt"]) == ["closed/a.txt"]
     machine.retract_documents(["open/a.txt"])
     assert machine.read_texts() == {"b.txt": OTHER}

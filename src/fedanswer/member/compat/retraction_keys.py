@@ -40,7 +40,7 @@ MAX_REPEATED_IDENTIFIER_ROWS = 2
 
 # No importable ID has a control character.
 _ENCODED_KEY = re.compile(r"\0([A-Za-z0-9+/]{16})")
-_WORDS_BYTES, _FIELD_BYTES = 8, 2
+WORDS_BYTES, _FIELD_BYTES = 8, 2
 
 
 class KeyLookup(Protocol):
@@ -82,7 +82,7 @@ def _compute_key(words: str, document: Document, get_reference: ReferenceFunctio
     title = (document.title or "") + NO_PARTY * document.id_column.endswith(NO_PARTY)
     values = _format_time(document.created_at), normalize_words(title)
     fields = (_digest_field(value, get_reference).to_bytes(_FIELD_BYTES) for value in values)
-    return get_reference(f"\0{words}")[:_WORDS_BYTES] + b"".join(fields)
+    return get_reference(f"\0{words}")[:WORDS_BYTES] + b"".join(fields)
 
 
 def _format_time(time: datetime | None) -> str:
@@ -108,8 +108,8 @@ def _list_text_keys(
 
 def _compute_id_key(value: str, words: str, get_reference: ReferenceFunction) -> bytes:
     """The first bytes depend only on the ID's `value`, so an import needs few documents' words."""
-    suffix = get_reference(f"\0text {words}")[_WORDS_BYTES:] if words else bytes(2 * _FIELD_BYTES)
-    return get_reference(f"\0id {value}")[:_WORDS_BYTES] + suffix
+    suffix = get_reference(f"\0text {words}")[WORDS_BYTES:] if words else bytes(2 * _FIELD_BYTES)
+    return get_reference(f"\0id {value}")[:WORDS_BYTES] + suffix
 
 
 def list_id_keys(document: Document, get_reference: ReferenceFunction) -> list[bytes]:
@@ -219,6 +219,12 @@ def _find_main_columns(documents: Sequence[Document], indexes: list[int]) -> dic
     }
 
 
+def find_compatible(suffixes: Array, text_key: Array) -> Array:
+    """Return for each of `suffixes` whether its date, and its title, may be that of `text_key`."""
+    retracted, fields = suffixes.view(">u2").reshape(-1, 2), text_key[2:].view(">u2")
+    return np.asarray((retracted == fields) | (retracted == 0) | (fields == 0))
+
+
 def find_blocked_indexes(
     keys: ContentKeys, retractions: KeyLookup, get_reference: ReferenceFunction
 ) -> Array:
@@ -229,16 +235,14 @@ def find_blocked_indexes(
     blocked = keys.indexes[retractions.find_blocked(keys.hash_keys)].tolist()
     for index, suffixes in retractions.find_suffixes(keys.id_keys):
         [key] = list_id_keys(keys.documents[keys.id_indexes[index]], get_reference)
-        if int.from_bytes(key[_WORDS_BYTES:], "little") in suffixes:
+        if int.from_bytes(key[WORDS_BYTES:], "little") in suffixes:
             blocked.append(keys.id_indexes[index])
-    fields = keys.text_keys[:, 2:].copy().view(">u2")
     for index, suffixes in retractions.find_suffixes(keys.text_keys):
-        retracted = suffixes.view(">u2").reshape(-1, 2)
-        is_compatible = (retracted == fields[index]) | (retracted == 0) | (fields[index] == 0)
+        is_compatible = find_compatible(suffixes, keys.text_keys[index])
         if keys.text_indexes[index] in keys.rows:  # The retracted copy may have a coarser time.
             times = list_coarser_times(keys.documents[keys.text_indexes[index]].created_at)
             digests = [_digest_field(_format_time(time), get_reference) for time in times]
-            is_compatible[:, 0] |= np.isin(retracted[:, 0], digests)
+            is_compatible[:, 0] |= np.isin(suffixes.view(">u2")[::2], digests)
         if is_compatible.all(axis=1).any():
             blocked.append(keys.text_indexes[index])
     label_keys = _compute_label_keys((f"hash {n}" for n in keys.rows.values()), get_reference)

@@ -35,6 +35,7 @@ STORE_COLUMNS = Columns._fields[: Columns._fields.index("reference_slots")]
 DAMAGE_REMEDY = "Restore a backup, or empty the data directory and import the documents again."
 # Only imports read these. A segment of an earlier release has none.
 IDENTITY_DTYPES = {"source_keys": "<u4", "alias_keys": "<u8"}
+KEY_DIGEST_FLAG = 1 << 32  # The low half of an alias key with this bit is no alias.
 # A digest of what searches can learn of each document. Releases before 0.6.0 have none.
 _DISCLOSURE_DTYPES = {"disclosed_digests": "<u4"}
 NOTHING_DISCLOSED = 1  # Any other document's digest is greater.
@@ -160,8 +161,9 @@ class Segment:
 
     @cached_property
     def alias_index(self) -> tuple[Array, Array]:
-        """The nonzero low halves of `alias_keys` in ascending order, and their documents."""
+        """The nonzero aliases of `alias_keys` in ascending order, and their documents."""
         aliases = self.alias_keys & 0xFFFF_FFFF
+        aliases[self.alias_keys & KEY_DIGEST_FLAG > 0] = 0
         documents = np.flatnonzero(aliases).astype(np.int32)
         documents = documents[np.argsort(aliases[documents], kind="stable")]
         return aliases[documents], documents

@@ -35,7 +35,7 @@ from fedanswer.member.ingest.resolution import Resolver
 from fedanswer.member.ingest.version_plan import describe_records
 from fedanswer.member.storage.building import compute_digests, compute_document_digests
 from fedanswer.member.storage.identity_keys import get_own_id
-from fedanswer.member.storage.retraction_items import encode_deleted_content
+from fedanswer.member.storage.record_copies import encode_deleted_content
 from fedanswer.member.storage.store import DocumentStore, WritePlan
 
 _encode_document = msgspec.msgpack.Encoder().encode

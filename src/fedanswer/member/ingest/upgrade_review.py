@@ -22,8 +22,7 @@ from fedanswer.member.storage.content_matching import (
 )
 from fedanswer.member.storage.distinct_rows import Match, classify_retracted
 from fedanswer.member.storage.identity_keys import get_own_id
-from fedanswer.member.storage.record_copies import is_numbered_row
-from fedanswer.member.storage.retraction_items import encode_deleted_content
+from fedanswer.member.storage.record_copies import encode_deleted_content, is_numbered_row
 from fedanswer.member.storage.store import DocumentStore
 
 _BATCH_SIZE = 10_000

@@ -72,7 +72,7 @@ def classify_matches(
         elif has_values:
             is_distinct = not row_ids.content_ids.isdisjoint(_iterate_reversal_ids(row))
         else:
-            is_distinct = not _has_party(row.text) or _has_other_values(row, keys, get_reference)
+            is_distinct = not has_party(row.text) or _has_other_values(row, keys, get_reference)
         if is_distinct or not adds_nothing:
             matches[index] = Match.DISTINCT if is_distinct else Match.POSSIBLE_COPY
     return matches
@@ -86,7 +86,7 @@ def _has_other_values(row: Document, keys: KeyLookup, get_reference: ReferenceFu
     return bool(has_text and not is_same)
 
 
-def _has_party(text: str) -> bool:
+def has_party(text: str) -> bool:
     return any(row_text.find_identifiers(text)) or bool(row_text.list_names(_ACRONYM.sub("", text)))
 
 

@@ -2,36 +2,63 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import compress
+from itertools import compress, islice
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedanswer.common.protocol.document import Document
 from fedanswer.member.compat.resaved_records import normalize_id
-from fedanswer.member.compat.retraction_keys import ROW_ID
+from fedanswer.member.compat.retraction_keys import (
+    ROW_ID,
+    WORDS_BYTES,
+    ReferenceFunction,
+    compute_text_key,
+    encode_item,
+    find_compatible,
+)
 from fedanswer.member.compat.row_text import normalize_words
+from fedanswer.member.index.arrays import pack_references
+from fedanswer.member.index.segment import KEY_DIGEST_FLAG
 from fedanswer.member.index.snapshot import Snapshot
-from fedanswer.member.index.types import KEYLESS_FLAG
 from fedanswer.member.storage.content_matching import (
     KeyTable,
     find_same_content,
+    join_fields,
     list_content_keys,
     select_row_ids,
 )
-from fedanswer.member.storage.distinct_rows import Match, classify_matches
+from fedanswer.member.storage.distinct_rows import Match, classify_matches, has_party
 from fedanswer.member.storage.identity_keys import (
+    compute_copy_key,
     compute_id_alias,
-    compute_row_key,
+    compute_key_digest,
     compute_words_key,
     get_copy_key,
     get_own_id,
     get_successor_id,
     is_keyed,
     is_keyless,
+    read_deleted_keys,
 )
 from fedanswer.member.storage.store import DocumentStore
 
 _PREFIX_BITS = 20
+_KEY_DIGEST_MASK = 2 * KEY_DIGEST_FLAG - 1
+_SCAN_BATCH_SIZE = 2000
+_MAX_FIELD_COUNT = 8
+
+
+def encode_deleted_content(document: Document, get_reference: ReferenceFunction) -> str:
+    """Return the text of the tombstone of `document`, from which a retraction takes its keys.
+
+    After them come its copy keys, and the text key by which it is a copy with other columns.
+    """
+    is_distinct = is_keyed(document) or (document.fields and not has_party(document.text))
+    other_form = document if document.fields else join_fields(document)
+    keys = [] if is_distinct else [compute_text_key(other_form, get_reference)]
+    numbers = " ".join(map(str, _list_copy_keys(document)))
+    return encode_item(list_content_keys(document, get_reference), f"{numbers};{encode_item(keys)}")
 
 
 def find_records(store: DocumentStore, snapshot: Snapshot, ids: Iterable[str]) -> list[Document]:
@@ -70,59 +97,100 @@ def split_copies(
 def _group_by_content(
     store: DocumentStore, snapshot: Snapshot, records: Sequence[Document]
 ) -> tuple[list[list[Document]], set[str]]:
-    copy_keys = list(map(_list_copy_keys, records))
-    candidates = _read_by_copy_keys(store, snapshot, set().union(*copy_keys))
-    if any(d.identity == "path" and not keys for d, keys in zip(records, copy_keys, strict=True)):
-        candidates += _read_files(store, snapshot)
-    ids = {item.id for item in records}
+    candidates = _read_by_keys(store, snapshot, set().union(*map(_list_lookup_keys, records)))
+    candidates += _scan_copies(store, snapshot, records)
+    ids, get_reference = {item.id for item in records}, store.get_reference
     others = {item.id: item for item in candidates if item.id not in ids}
     # Many rows can share their words, so each is first compared with all records at once.
-    copies: dict[int, list[Document]] = defaultdict(list)
+    copies: dict[tuple[bool, bytes] | str, list[Document]] = defaultdict(list)
     matches, possible_ids = _select_copies(store, records, list(others.values()))
     for item in matches:
-        for key in {0, get_copy_key(item)}:
-            copies[key].append(item)
+        copies[get_successor_id(item) or item.provenance.message_id].append(item)
+        for prefix in {key[:WORDS_BYTES] for key in _list_matched_keys(item, get_reference)}:
+            copies[is_keyed(item), prefix].append(item)
     groups, first_files = [], dict[bytes, Document]()
-    for record, keys in zip(records, copy_keys, strict=True):
-        group = [item for key in keys or {0} for item in copies.get(key, ())]
+    for record in records:
+        is_file = len(records) > 1 and record.identity == "path"
+        keys = list_content_keys(record, get_reference) if matches or is_file else []
+        names: list[tuple[bool, bytes] | str] = [record.id, get_own_id(record)]
+        names += ((False, key[:WORDS_BYTES]) for key in keys)
+        names += ((True, key[:WORDS_BYTES]) for key in (keys[-1:] if is_keyed(record) else keys))
+        group = [*{item.id: item for name in names for item in copies.get(name, ())}.values()]
         group = [record, *(_select_copies(store, [record], group)[0] if group else ())]
-        if len(records) > 1 and record.identity == "path":
-            content_keys = list_content_keys(record, store.get_reference)
-            group += (first_files.setdefault(key, record) for key in content_keys[:1])
+        group += (first_files.setdefault(key, record) for key in keys[:1] if is_file)
         groups.append(group)
     return groups, possible_ids
 
 
-def _list_copy_keys(record: Document) -> set[int]:
-    keys = set() if record.tombstone else {compute_words_key(record), compute_row_key(record)}
-    if record.tombstone or record.provenance.message_id:  # Any other has one of those.
-        keys.add(get_copy_key(record))
+def _list_matched_keys(copy: Document, get_reference: ReferenceFunction) -> list[bytes]:
+    """Return the content keys of which the record of `copy` has one, with any time and title."""
+    if copy.tombstone:
+        keys = list_content_keys(copy, get_reference)
+        return keys[:1] + (keys[-1:] if is_keyed(copy) else read_deleted_keys(copy)[1])
+    forms = (replace(item, fields=()) for item in (copy, join_fields(copy)))
+    return [key for item in forms for key in list_content_keys(item, get_reference)]
+
+
+def _list_copy_keys(record: Document) -> list[int]:
+    """Return its own first. A copy may have as text what `record` has as fields, or the reverse."""
+    if record.tombstone:
+        return read_deleted_keys(record)[0]
+    keys = [get_copy_key(record)]
+    forms = [record] * bool(record.provenance.message_id)
+    if record.fields:
+        forms.append(join_fields(record))
+    else:
+        text, *values = record.text.rsplit("\n\n", _MAX_FIELD_COUNT)
+        for index, value in enumerate(values):
+            if values[index:] == sorted(values[index:]):  # As in `join_fields`.
+                forms.append(replace(record, text=text))
+            text += f"\n\n{value}"
+    return keys + list(map(compute_words_key, forms))
+
+
+def _list_lookup_keys(record: Document) -> set[int]:
+    """A record with a key is a copy only of that key, or of a row without one."""
+    copy_keys, ids = _list_copy_keys(record), {record.id, get_own_id(record)}
+    keys = set(copy_keys)
+    if is_keyed(record):
+        keys.update(map(compute_key_digest, ids))
+    elif is_keyless(record):
+        keys.update(key | KEY_DIGEST_FLAG >> 32 for key in copy_keys[:1])
     if record.identity != "path":
-        keys.update(map(compute_id_alias, (record.id, get_own_id(record))))
-    return keys - {0}
+        keys.update(map(compute_copy_key, ids))
+    return keys
 
 
-def _read_by_copy_keys(store: DocumentStore, snapshot: Snapshot, keys: set[int]) -> list[Document]:
+def _read_by_keys(store: DocumentStore, snapshot: Snapshot, keys: set[int]) -> list[Document]:
     documents: list[Document] = []
-    values = np.fromiter(keys, np.uint32)
+    values = np.fromiter(keys, np.uint64)
     has_prefix = np.zeros(1 << _PREFIX_BITS, np.bool_)  # `isin` alone would sort each column.
-    has_prefix[values >> 32 - _PREFIX_BITS] = True
+    has_prefix[values.astype(np.uint32) >> 32 - _PREFIX_BITS] = True
     for index, view in enumerate(snapshot.views if len(keys) else ()):
         column = view.segment.alias_keys
-        rows = np.flatnonzero(has_prefix.take((column >> 64 - _PREFIX_BITS).view(np.int64)))
-        rows = rows[np.isin(column[rows] >> 32, values)]
+        rows = np.flatnonzero(has_prefix.take(column.view("<u4") >> 32 - _PREFIX_BITS))
+        alias_keys = column[rows // 2]
+        halves = np.where(rows % 2, alias_keys >> 32, alias_keys & _KEY_DIGEST_MASK)
+        is_used = (rows % 2 | (halves >= KEY_DIGEST_FLAG)) > 0
+        rows = np.unique(rows[is_used & np.isin(halves, values)] // 2)
         documents += store.read_documents(snapshot, index << 32 | rows[view.is_live[rows]])
     store.check_mappings(snapshot)
     return documents
 
 
-def _read_files(store: DocumentStore, snapshot: Snapshot) -> Iterator[Document]:
-    """A tombstone of release 0.5.0 has no copy key, so every file is compared with it."""
-    for index, view in enumerate(snapshot.views):
-        rows = view.segment.alias_index[1].astype(np.int64)
-        rows = rows[view.is_live[rows] & (view.segment.source_keys[rows] & KEYLESS_FLAG == 0)]
-        yield from store.read_documents(snapshot, index << 32 | rows)
-    store.check_mappings(snapshot)
+def _scan_copies(
+    store: DocumentStore, snapshot: Snapshot, records: Sequence[Document]
+) -> Iterator[Document]:
+    """A tombstone of release 0.5.0 has no copy keys, so every possible copy is compared with it."""
+    tombstones = [d for d in records if d.tombstone and not _list_copy_keys(d)]
+    tombstones = [d for d in tombstones if list_content_keys(d, store.get_reference)]
+    skipped_flag = 0 if any(map(is_keyless, tombstones)) else KEY_DIGEST_FLAG
+    for index, view in enumerate(snapshot.views if tombstones else ()):
+        rows = np.flatnonzero(view.is_live & (view.segment.alias_keys & skipped_flag == 0))
+        documents = store.read_documents(snapshot, index << 32 | rows)
+        while batch := list(islice(documents, max(_SCAN_BATCH_SIZE, len(tombstones)))):
+            store.check_mappings(snapshot)
+            yield from _select_copies(store, tombstones, batch)[0]
 
 
 def _select_copies(
@@ -140,21 +208,32 @@ def _select_copies(
         store.get_reference,
         {n for d in records for n in (d.id, get_own_id(d))},
     )
-    keys = {key for item in records for key in list_content_keys(item, get_reference)}
     row_ids = select_row_ids(n for d in records if is_keyless(d) for n in (d.id, get_own_id(d)))
-    table = KeyTable(keys)
+    table = KeyTable({key for item in records for key in list_content_keys(item, get_reference)})
     is_same = find_same_content(candidates, table, get_reference, row_ids)
     matches = np.full(len(candidates), Match.DISTINCT)
     similar = list(compress(candidates, is_same))
     matches[is_same] = classify_matches(similar, table, get_reference, row_ids)
     for index, item in enumerate(candidates):
         if item.tombstone:
-            is_other = keys.isdisjoint(list_content_keys(item, get_reference)[:1])
-            matches[index] = Match.DISTINCT if is_other else Match.COPY
+            is_copy = _is_deleted_copy(item, table, get_reference)
+            matches[index] = Match.COPY if is_copy else Match.DISTINCT
         if (get_successor_id(item) or item.provenance.message_id) in own_ids:
             matches[index] = Match.COPY
     possible_ids = {item.id for item in compress(candidates, matches == Match.POSSIBLE_COPY)}
     return list(compress(candidates, matches != Match.DISTINCT)), possible_ids
+
+
+def _is_deleted_copy(
+    tombstone: Document, table: KeyTable, get_reference: ReferenceFunction
+) -> bool:
+    references = pack_references(_list_matched_keys(tombstone, get_reference))
+    if is_keyed(tombstone):
+        return bool(table.find_blocked(references).any())
+    return any(
+        find_compatible(suffixes, references[index]).all(axis=1).any()
+        for index, suffixes in table.find_suffixes(references)
+    )
 
 
 def _add_aliases(

@@ -16,17 +16,12 @@ from fedanswer.member.index.kernels.layout import Array
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.types import RESTRICTED_FLAG, TOMBSTONE_FLAG
 from fedanswer.member.storage.content_matching import KeyTable, find_same_texts, list_content_keys
-from fedanswer.member.storage.identity_keys import get_copy_key, get_own_id
+from fedanswer.member.storage.identity_keys import get_own_id
 from fedanswer.member.storage.record_copies import find_records as find_records
 from fedanswer.member.storage.record_copies import group_copies, split_copies
 from fedanswer.member.storage.store import DocumentStore
 
 _REFERENCE = re.compile(f"[0-9a-f]{{{2 * REFERENCE_BYTES}}}")
-
-
-def encode_deleted_content(document: Document, get_reference: ReferenceFunction) -> str:
-    """Return the text of the tombstone of `document`, from which a retraction takes its keys."""
-    return encode_item(list_content_keys(document, get_reference), str(get_copy_key(document)))
 
 
 def compute_owner_key(row_id: str, source: str, get_reference: ReferenceFunction) -> bytes:

@@ -1,0 +1,79 @@
+"""A retraction reaches the same copies in any order of imports and deletions."""
+
+from itertools import count, product
+from unittest.mock import patch
+
+import pytest
+
+from fedanswer.member.storage import record_copies
+from tests.ingest.copy_forms import FORMS, PHONE, is_copy, remove_copy_keys, write_form
+
+TEXT = "Account 71100050 received a wire."
+
+
+def import_form(machine, directory, name, number):
+    """Return the ID that it adds."""
+    ids = machine.read_documents().keys()
+    machine.import_path(write_form(directory, name, number), source=name, mode="append")
+    [document_id] = machine.read_documents().keys() - ids
+    return document_id
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+@pytest.mark.parametrize("state", ["live", "deleted", "deleted_by_0_5_0"])
+def test_retraction_reaches_each_form_of_a_copy(machine, tmp_path, state, is_bulk):
+    pairs = [(original, name) for original, name in product(FORMS, FORMS) if original != name]
+    ids = {}
+    for number, pair in zip(count(1000), pairs, strict=False):
+        ids[pair] = [import_form(machine, tmp_path, name, number) for name in pair]
+    original_ids = [original_id for original_id, _ in ids.values()]
+    machine.delete_documents(original_ids if state != "live" else [])
+    for original_id in original_ids if state == "deleted_by_0_5_0" else ():
+        remove_copy_keys(machine, original_id)
+    expected_pairs = [pair for pair in pairs if is_copy(FORMS[pair[1]], FORMS[pair[0]])]
+    assert [p for p in pairs if machine.select_copies(ids[p][0], ids[p][1:])] == expected_pairs
+    for batch in [original_ids] if is_bulk else ([name] for name in original_ids):
+        machine.retract_documents(batch)
+    texts = machine.read_texts()
+    assert [pair for pair in pairs if ids[pair][1] not in texts] == expected_pairs
+
+
+@pytest.mark.parametrize("original", FORMS)
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_release_log_covers_a_deleted_copy(machine, tmp_path, original, is_deleted):
+    """Without the values, a tombstone with the same key counts even if its fields differed."""
+    ids = {name: import_form(machine, tmp_path, name, 1000) for name in FORMS}
+    original_id = ids.pop(original)
+    machine.delete_documents([*ids.values(), *[original_id] * is_deleted])
+    covered_ids = machine.select_copies(original_id, list(ids.values()))
+    for name, document_id in ids.items():
+        form, original_form = FORMS[name], FORMS[original]
+        if form.is_keyed and original_form.is_keyed:
+            form = form._replace(phone="")
+        assert (document_id in covered_ids) == is_copy(form, original_form), name
+
+
+@pytest.mark.parametrize("original", ["column", "text"])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_retraction_reaches_a_copy_whose_text_has_the_fields(
+    machine, import_file, original, is_deleted
+):
+    files = {
+        "column": ("a.csv", f"Notes,Phone\n{TEXT},{PHONE}\n"),
+        "text": ("b.txt", f"{TEXT}\n\n{PHONE}"),
+    }
+    [original_id] = import_file(*files.pop(original), source="original")
+    assert len(import_file(*files.popitem()[1], source="copy")) == 2
+    machine.delete_documents([original_id] * is_deleted)
+    machine.retract_documents([original_id])
+    assert machine.read_texts() == {}
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_retraction_of_a_key_reads_no_other_key_with_its_text(machine, import_file, is_deleted):
+    import_file("a.csv", "id,Notes\n" + "".join(f"{n},{TEXT}\n" for n in [*range(20), "007"]))
+    machine.delete_documents(["7"] * is_deleted)
+    with patch.object(record_copies, "_select_copies", wraps=record_copies._select_copies) as spy:
+        machine.retract_documents(["7"])
+    assert {item.id for call in spy.call_args_list for item in call.args[2]} == {"007"}
+    assert len(machine.read_texts()) == 19
