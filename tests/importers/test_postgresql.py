@@ -179,10 +179,14 @@ class Table:
         *_, mode, name = command.split()
         counts = self._machine.import_path(self._directory / name, source="notes", mode=mode)
         assert not counts.rejected_count
+        return counts
+
+    def read_texts(self):
+        return self._machine.read_texts()
 
     def is_followed(self):
         rows = self.run_sql("SELECT id, text FROM notes WHERE NOT restricted")
-        return self._machine.read_texts() == dict(row.split("|") for row in rows)
+        return self.read_texts() == dict(row.split("|") for row in rows)
 
     def check_feed(self):
         for command in (FEED_COMMAND, EXPORT_COMMAND, FEED_COMMAND):
@@ -249,6 +253,35 @@ def test_feed_follows_statements_that_wait_for_another_transaction(table):
             table.check_feed()
             send_first(f"{last_statement}; COMMIT;")
         table.check_feed()
+
+
+def test_feed_follows_changed_columns(table):
+    table.run_sql(FEED_SETUP)
+    table.import_rows(EXPORT_COMMAND)
+    update = "UPDATE notes SET text = text || ' Edited.'"
+    table.run_sql(f"{update}; ALTER TABLE notes ADD branch text; {update}")
+    table.check_feed()
+    for clause in ("ADD amount int DEFAULT 5", "RENAME amount TO total", "DROP total"):
+        alterations = (f"ALTER TABLE {name} {clause}" for name in ("notes", "note_changes"))
+        table.run_sql("; ".join([update, *alterations, update]))
+        table.check_feed()
+    table.run_sql("""
+        ALTER TABLE notes ADD privileged bool; ALTER TABLE note_changes ADD privileged bool;
+        UPDATE notes SET privileged = true WHERE id = 2
+    """)
+    table.import_rows(FEED_COMMAND)
+    assert "2" not in table.read_texts()
+
+
+def test_feed_stores_what_the_export_does(table):
+    table.run_sql(f"""
+        ALTER TABLE notes ADD incident_date date DEFAULT '2024-02-01',
+            ADD amount numeric DEFAULT 1.50, ADD comments json DEFAULT '{{"b": 1,"a": 2}}';
+        {FEED_SETUP}
+        UPDATE notes SET id = id
+    """)
+    table.import_rows(EXPORT_COMMAND)
+    assert table.import_rows(FEED_COMMAND).unchanged_count == 5
 
 
 def test_new_trigger_and_one_export_repair_a_misled_silo(table):
