@@ -107,3 +107,16 @@ def test_mappings_have_versions_deletions_and_restrictions(cluster):
     [excerpt], *others = (list_excerpts(cluster, f"Who has seen account {a}?") for a in accounts)
     assert "Funds left." in excerpt
     assert others == [[], []]
+
+
+def test_snapshot_with_one_empty_directory_deletes_nothing(cluster, tmp_path):
+    for name in ("notes", "calls"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "a.csv").write_text(f"id,text\n{name}-1,Paid.\n")
+    arguments = "--source", "pair", "--mode", "snapshot", tmp_path / "notes", tmp_path / "calls"
+    run_silo_command(cluster, "import", *arguments)
+    (tmp_path / "calls/a.csv").unlink()
+    result = run_silo_command(cluster, "import", *arguments, expected_exit_code=1)
+    assert "calls: it is empty" in result.stderr
+    document_ids = run_silo_command(cluster, "list", "--source", "pair").stdout.split()
+    assert sorted(document_ids) == ["calls-1", "notes-1"]

@@ -16,6 +16,7 @@ from fedanswer.member.importers import RejectedRow
 from fedanswer.member.importers.files import get_modification_time, list_files, read_files
 from fedanswer.member.ingest import session
 from fedanswer.member.silo.admin.messages import StartImport
+from tests.importers.writers import create_zip, write_xlsx
 from tests.support import expect_error
 
 SNAPSHOT = {"source": "notes", "mode": "snapshot"}
@@ -39,6 +40,25 @@ def test_snapshot_rejects_an_empty_file(tmp_path, content, name, is_snapshot):
     rows = list(read_files(list_files([tmp_path]), is_snapshot=is_snapshot))
     assert all(isinstance(row, RejectedRow) for row in rows)
     assert [row.code for row in rows] == ["empty_file"] * (is_snapshot and name.startswith("a"))
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("a.zip", create_zip({})),
+        ("a.zip", create_zip({"notes/": b"", "_SUCCESS": b"", ".DS_Store": b"x"})),
+        ("a.zip", create_zip({"b.zip": create_zip({}), "c.csv": b"id,text\n"})),
+        ("a.mbox", b""),
+        ("a.xlsx", write_xlsx([])),
+    ],
+    ids=["archive", "directories", "nested", "mailbox", "workbook"],
+)
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_snapshot_rejects_an_empty_container(tmp_path, name, content, is_snapshot):
+    (tmp_path / name).write_bytes(content)
+    (tmp_path / "header.xlsx").write_bytes(write_xlsx([["id", "text"]]))
+    rows = read_files(list_files([tmp_path]), is_snapshot=is_snapshot)
+    assert [row.code for row in rows] == ["empty_file"] * is_snapshot
 
 
 @pytest.mark.parametrize("is_refused", [False, True])

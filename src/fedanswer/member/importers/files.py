@@ -177,9 +177,9 @@ def read_files(
                 if directory not in refused_directories:
                     refused_directories.add(directory)
                     error = create_table_error(str(find_format(directory)))
-                    yield RejectedRow(_format_path(directory), None, error.code, error.message)
+                    yield RejectedRow(format_path(directory), None, error.code, error.message)
                 continue
-            name, marking = _format_path(path), read_path_marking(root, path)
+            name, marking = format_path(path), read_path_marking(root, path)
             source = Source(name, io.BytesIO(), options, id_registry, marking=marking)
             source.skipped_formats, source.report_notice = skipped_formats, report_notice
             source.find_known_ids, source.known_rows = find_known_ids, known_rows
@@ -196,7 +196,7 @@ def read_files(
         yield from before_images.pop_remaining()
 
 
-def _format_path(path: Path) -> str:
+def format_path(path: str | Path) -> str:
     """A file name may hold bytes that are not UTF-8, which a report could not encode."""
     return str(path).encode(errors="replace").decode()
 
@@ -494,6 +494,7 @@ def _read_archive(source: Source) -> Rows:
         for directory, format_name in tables.items():
             error = create_table_error(format_name)
             yield RejectedRow(f"{source.path}/{directory}", None, error.code, error.message)
+        has_files = bool(tables)
         for member in members:
             name = member.filename.replace("\\", "/")
             if not tables.keys().isdisjoint(PurePath(name).parents):
@@ -501,7 +502,10 @@ def _read_archive(source: Source) -> Rows:
             if _is_job_marker(Path(name), lambda path: str(path) in archive.NameToInfo):
                 continue
             if not (name.endswith("/") or any(map(_is_hidden, PurePath(name).parts))):
+                has_files = True
                 yield from _report_failure(f"{source.path}/{member.filename}", read_rows(member))
+    if not has_files:
+        source.check_empty_file()
 
 
 def _read_file(

@@ -161,7 +161,9 @@ def _read_messages(source: Source) -> Iterable[list[Message]]:
     """Return each message, truncated just past MAX_MESSAGE_BYTES."""
     if source.options.file_format == "eml":
         return [[Message(source.stream.read(MAX_MESSAGE_BYTES + 1))]]
-    if source.first_bytes and not source.first_bytes.startswith((b"From ", b"From\n", b"From\r")):
+    if not source.first_bytes:
+        source.check_empty_file()
+    elif not source.first_bytes.startswith((b"From ", b"From\n", b"From\r")):
         raise InputError("malformed_file", "the mbox file does not start with a From line")
     return group_messages(source.stream)
 

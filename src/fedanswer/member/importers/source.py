@@ -162,7 +162,7 @@ class Source:
         return io.TextIOWrapper(self.stream, self.encoding, "surrogateescape")
 
     def check_empty_file(self) -> None:
-        """Call this for a table without any line. A failed export leaves such a file.
+        """Call this for a file without any line or member. A failed export leaves such a file.
 
         A job that writes its output in parts also leaves empty ones.
         """

@@ -4,7 +4,7 @@ import re
 import warnings
 import zipfile
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from datetime import date, datetime
 from functools import partial
@@ -111,6 +111,7 @@ class SheetView(NamedTuple):
 
 def read_rows(source: Source) -> Rows:
     with open_worksheets(source) as worksheets:
+        is_empty = source.is_snapshot and not any(map(_has_cells, worksheets))
         marking = _read_cover(source, worksheets[0]) if len(worksheets) > 1 else UNMARKED
         for number, worksheet in enumerate(worksheets, 1):
             sheet_source = replace(source, sheet_number=number)
@@ -119,10 +120,18 @@ def read_rows(source: Source) -> Rows:
                 yield from mark_rows(_read_worksheet(sheet_source, worksheet), marking)
             except InputError as error:
                 yield sheet_source.reject_row(None, error)
+    if is_empty:
+        source.check_empty_file()
     with zipfile.ZipFile(source.stream) as archive:
         if any(name.startswith("xl/comments") for name in archive.namelist()):
             cause = "the comments of cells are not read; move them to a column, or delete them"
             yield source.reject_row(None, InputError("unsupported_format", cause))
+
+
+def _has_cells(worksheet: Any) -> bool:
+    with suppress(InputError):  # The sheet's reader reports it.
+        return any(read_cells(worksheet))
+    return True
 
 
 def _read_cover(source: Source, worksheet: Any) -> Marking:

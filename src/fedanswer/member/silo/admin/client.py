@@ -209,10 +209,16 @@ class SiloAdmin:
         return, report and raise what the import would.
         """
         from fedanswer.member.importers import ImportOptions, RejectedRow
-        from fedanswer.member.importers.files import get_modification_time, list_files, read_files
+        from fedanswer.member.importers.files import (
+            format_path,
+            get_modification_time,
+            list_files,
+            read_files,
+        )
         from fedanswer.member.importers.source import EMPTY_SNAPSHOT_CAUSE
 
-        has_files = bool(next(list_files(paths), None))  # A missing path changes no setting.
+        # A missing path changes no setting.
+        empty_paths = [path for path in paths if not any(list_files([path]))]
         remembered = self._get_source_settings(source)
         options = _decode_options(remembered).override_with(options or ImportOptions())
         is_snapshot = (settings.mode or remembered.mode) == "snapshot"
@@ -232,9 +238,9 @@ class SiloAdmin:
             known_rows: "KnownRows | None", progress: Callable[[int], object], reporters: Reporters
         ) -> Iterator[Any]:
             arguments = progress, reporters.report_notice, (), self.find_known_ids, known_rows
-            if is_snapshot and not has_files:
-                return iter([RejectedRow(label, None, "empty_file", EMPTY_SNAPSHOT_CAUSE)])
-            return read_rows(
+            names = map(format_path, empty_paths if paths else [label]) if is_snapshot else ()
+            yield from (RejectedRow(n, None, "empty_file", EMPTY_SNAPSHOT_CAUSE) for n in names)
+            yield from read_rows(
                 paths, lambda each: read_files(each, options, *arguments, is_snapshot, probe)
             )
 
