@@ -51,6 +51,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     An `event` is Debezium's read of a table, or a streamed change. A read replaced the version
     `replaced_version`. `read_version` is that of the last read, once a change has replaced it.
+    `log_version` is the time and position of a MySQL event, if its row has a version of its own.
     """
 
     marking_causes: tuple[str, ...] = ()
@@ -62,6 +63,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     event: Literal["read", "change"] | None = None
     replaced_version: bytes = b""
     read_version: bytes = b""
+    log_version: bytes = b""
 
 
 NO_PROVENANCE = Provenance()

@@ -128,12 +128,13 @@ class ChangeColumns(NamedTuple):
     is_event: bool  # A row is a change, and not the state of a record.
     has_commit_version: bool  # The version is that of the change, and no column of the record.
     binlog_indexes: list[int]  # Of BINLOG_NAMES, or empty.
-    event_index: int | None  # Of Debezium's operation, if the version is that of its event.
+    binlog_time_index: int | None  # Of the time that precedes the position in a version.
+    event_index: int | None  # Of Debezium's operation, if its event has an order.
 
     def list_indexes(self) -> list[int]:
         flags = [*self.deletion_flags, *self.operations, *self.coded_operations, *self.update_flags]
         flags += self.table_indexes + self.binlog_indexes + self.row_operations + self.log_times
-        return flags if self.version_index is None else [self.version_index, *flags]
+        return [i for i in (self.version_index, self.binlog_time_index, *flags) if i is not None]
 
     def read_operation(self, cells: Sequence[object]) -> Operation:
         if not (self.deletion_flags or self.operations or self.coded_operations):
@@ -169,6 +170,18 @@ class ChangeColumns(NamedTuple):
     def read_version(self, cells: Sequence[object], date_order: RecordDateOrder | None) -> bytes:
         """Return a `Document.version`, which is empty for an empty cell."""
         version = self._read_version_cell(cells, date_order)
+        return self._add_position(cells, version) if self.has_commit_version else version
+
+    def read_log_version(self, cells: Sequence[object]) -> bytes:
+        """Return a `Provenance.log_version`. The row's own version orders it with an export."""
+        if self.binlog_time_index is None or self.version_index is None or self.has_commit_version:
+            return b""
+        with suppress(InputError):
+            time = parse_timestamp(str(cells[self.binlog_time_index]), None, True)
+            return self._add_position(cells, _encode_time(time))
+        return b""
+
+    def _add_position(self, cells: Sequence[object], version: bytes) -> bytes:
         if self.binlog_indexes and version[:1] == _TIME:
             version += _encode_binlog_position(*(cells[index] for index in self.binlog_indexes))
         return version
@@ -227,6 +240,8 @@ def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> Chan
         for priority, (pattern, kind) in enumerate(_VERSION_NAMES)
         if pattern.fullmatch(name)
     ]
+    times = [i for _, i, kind in sorted(candidates) if kind == _TIME]
+    times.sort(key=lambda index: not _COMMIT_TIME_NAME.fullmatch(names[index]))
     if "version" in declared:
         indexes = _find_indexes(names, declared["version"])
         candidates = [each for each in candidates if each[1] in indexes] or [
@@ -264,7 +279,9 @@ def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> Chan
         if cell in (f"__source_{name}", f"__{name}")
     ]
     binlog *= len(binlog) == len(BINLOG_NAMES)
-    events = (i for i in operations if header[i] == _DEBEZIUM_OPERATION and has_commit_version)
+    binlog_time_index = times[0] if binlog and times else None
+    has_order = has_commit_version or None not in (version_index, binlog_time_index)
+    events = (i for i in operations if header[i] == _DEBEZIUM_OPERATION and has_order)
     return ChangeColumns(
         version_index,
         version_kind,
@@ -272,6 +289,7 @@ def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> Chan
         is_event,
         has_commit_version,
         binlog,
+        binlog_time_index,
         next(events, None),
     )
 

@@ -1,10 +1,11 @@
 """Debezium's JSON events, as rows with the columns of a change feed."""
 
 import re
-from base64 import b64decode
+from base64 import b64decode, b64encode
 from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from itertools import product
 from typing import Any, NamedTuple
 
 from fedanswer.member.importers.change_columns import BINLOG_NAMES, TABLE_COLUMN, has_placeholder
@@ -24,6 +25,8 @@ _MAX_DECIMAL_LENGTH = 1000  # Of its base64 form, and of its scale.
 PADDED_BASE64 = re.compile(r"(?:[A-Za-z\d+/]{4}){0,4}[A-Za-z\d+/]{2}[A-Za-z\d+/=]=")
 # The first character of a positive number's encoding is one of the first 32.
 _UNPADDED_BASE64 = re.compile(r"[A-Za-f][A-Za-z0-9+/]{3}(?:[A-Za-z0-9+/]{4}){0,2}")
+_DECIMAL = re.compile(r"-?(?:0|[1-9][0-9]{0,37})(?:\.[0-9]{1,38})?")
+_MAX_ENCODED_KEY_COLUMNS = 3
 
 
 class Row(NamedTuple):
@@ -120,6 +123,21 @@ def _decode_value(value: Any, schema: dict[str, Any]) -> Any:
 def decode_unpadded_integer(text: str) -> str | None:
     """Return the digits that `text` has if it is a decimal of 3, 6 or 9 bytes without a scale."""
     return _decode_decimal(text, 0) if _UNPADDED_BASE64.fullmatch(text) else None
+
+
+def list_encoded_ids(document_id: str) -> list[str]:
+    """Return the IDs that release 0.5.0 gave the events of a key, if its numbers are decimals."""
+    values = document_id.split("|")
+    if len(values) > _MAX_ENCODED_KEY_COLUMNS or not any(map(_DECIMAL.fullmatch, values)):
+        return []
+    forms = [(v, _encode_decimal(v)) if _DECIMAL.fullmatch(v) else (v,) for v in values]
+    return list(map("|".join, product(*forms)))[1:]
+
+
+def _encode_decimal(text: str) -> str:
+    unscaled = int(text.replace(".", ""))
+    length = max(unscaled, ~unscaled).bit_length() // 8 + 1
+    return b64encode(unscaled.to_bytes(length, signed=True)).decode()
 
 
 def _decode_decimal(text: str, scale: str | int) -> str:

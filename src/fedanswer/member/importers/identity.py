@@ -213,7 +213,8 @@ class IdRegistry:
         is_file = document.identity == "path"
         name = document.alias_ids[0].rpartition("-")[2] if is_file else document.id
         text = "" if document.identity == "content" else _normalize_text(document.text)
-        key, marking = hash((name, text, document.version)), get_marking(document)
+        version = document.provenance.log_version or document.version
+        key, marking = hash((name, text, version)), get_marking(document)
         earlier, restrictions = self._markings.get(key, UNMARKED), []
         combined = marking if earlier == UNMARKED else marking.combine(earlier)
         if combined != earlier:

@@ -210,6 +210,8 @@ def _add_provenance(
         change = update_provenance(change, marking_causes=causes)
     if event := columns.changes.read_event(cells):
         change = update_provenance(change, event=event)
+    if log_version := columns.changes.read_log_version(cells):
+        change = update_provenance(change, log_version=log_version)
     # A declared key identifies a record in all tables.
     if columns.changes.table_indexes and "id" not in dict(source.options.column_map):
         parts = (str(cells[index]) for index in columns.changes.table_indexes if cells[index])

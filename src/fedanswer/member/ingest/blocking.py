@@ -16,6 +16,7 @@ from fedanswer.common.protocol.document import NO_PARTY, Document
 from fedanswer.common.protocol.sources import DEFAULT_SOURCE
 from fedanswer.member.compat import retraction_keys
 from fedanswer.member.compat.retraction_keys import ROW_ID, ContentKeys
+from fedanswer.member.importers.debezium import list_encoded_ids
 from fedanswer.member.importers.identity import restore_legacy_id
 from fedanswer.member.index.arrays import pack_references
 from fedanswer.member.index.kernels.layout import Array
@@ -73,6 +74,11 @@ class BlockCheck:
         is_same[self._whole_indexes] = find_retracted_content(
             self._store, [changes[index] for index in self._whole_indexes]
         )
+        for index, name in self._find_encoded_ids():
+            if "=" in name or name == changes[index].padded_id:
+                has_alias[index] = True
+            elif self._copies.get_state(self._stored_ids[index]) is None:  # It may be a text key.
+                self.possible_copy_ids.add(self._stored_ids[index])
         is_match = is_retracted | has_own_id | has_alias | is_same
         is_match[self._find_similar_indexes()] = True
         self.possible_copy_ids.update(self._list_keyed_copies() if self._copies.has_states else ())
@@ -105,6 +111,13 @@ class BlockCheck:
                     change, stored_id, held, bool(held and is_copy), is_namesake
                 )
         return blocked
+
+    def _find_encoded_ids(self) -> list[tuple[int, str]]:
+        """Return the rows whose numeric key is retracted in base64, each with that ID."""
+        rows = (pair for pair in enumerate(self._documents) if not pair[1].tombstone)
+        pairs = [(index, name) for index, item in rows for name in list_encoded_ids(item.id)]
+        retracted = set(self._store.find_retracted([name for _, name in pairs]))
+        return [pair for pair in pairs if pair[1] in retracted]
 
     def _list_keyed_copies(self) -> Iterator[str]:
         """Yield each new key that has the content of a withheld row without one."""

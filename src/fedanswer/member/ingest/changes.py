@@ -158,7 +158,9 @@ def get_marking_level(document: Document | None) -> int:
 
 def compare_versions(change: Document, stored: Document) -> int | None:
     """Return the sign of their difference, or None if they have no order."""
-    order = _compare_values(change.version, stored.version)
+    if bool(change.provenance.log_version) != bool(stored.provenance.log_version):
+        return _compare_values(change.version, stored.version)
+    order = _compare_values(_get_event_version(change), _get_event_version(stored))
     if change.provenance.event and order is not None:
         if _repeats_read(change, stored):
             return -1
@@ -167,15 +169,21 @@ def compare_versions(change: Document, stored: Document) -> int | None:
     return order
 
 
+def _get_event_version(document: Document) -> bytes:
+    """A row's counter starts again after its deletion, and its time may be set back."""
+    return document.provenance.log_version or document.version
+
+
 def _follows_read(change: Document, stored: Document) -> bool:
     """A read has the position of its start, or its own time. A later commit may have less."""
     if (change.provenance.event, stored.provenance.event) != ("change", "read"):
         return False
-    return _compare_values(change.version, stored.provenance.replaced_version) in (1, None)
+    order = _compare_values(_get_event_version(change), stored.provenance.replaced_version)
+    return order in (1, None)
 
 
 def _repeats_read(change: Document, stored: Document) -> bool:
-    order = _compare_values(change.version, stored.provenance.read_version)
+    order = _compare_values(_get_event_version(change), stored.provenance.read_version)
     return change.provenance.event == "read" and order in (-1, 0)
 
 
@@ -358,8 +366,9 @@ def _restrict_record(stored: Document | None, change: Document, rules: Rules) ->
     if rules.source is None and change.provenance.marking_causes and stored.identity != "legacy":
         return _hide_record(stored, change)  # `change` is the marking of another source's copy.
     result = replace(_add_causes(stored, causes), version=change.version or stored.version)
-    if change.version:
-        result = update_provenance(result, event=change.provenance.event)
+    if _get_event_version(change):
+        event, log_version = change.provenance.event, change.provenance.log_version
+        result = update_provenance(result, event=event, log_version=log_version)
     result = _set_part_versions(
         result, marking_version=result.version, text_version=_get_text_version(stored)
     )
@@ -373,6 +382,10 @@ def _set_origin(record: Document, stored: Document | None, rules: Rules) -> Docu
         return update_provenance(record, is_from_feed=True) if is_from_feed else record
     if record.version == stored.version:
         is_from_feed &= stored.provenance.is_from_feed
+        is_marking = get_marking_level(record) > get_marking_level(stored)
+        if stored.provenance.log_version and not (record.provenance.log_version or is_marking):
+            event, log_version = stored.provenance.event, stored.provenance.log_version
+            record = update_provenance(record, event=event, log_version=log_version)
     table_name = record.provenance.table_name or stored.provenance.table_name
     record = update_provenance(record, is_from_feed=is_from_feed, table_name=table_name)
     return _set_read_versions(record, stored)
@@ -380,11 +393,14 @@ def _set_origin(record: Document, stored: Document | None, rules: Rules) -> Docu
 
 def _set_read_versions(record: Document, stored: Document) -> Document:
     was_read = stored.provenance.event == "read"
+    stored_version = (
+        stored.provenance.log_version if record.provenance.log_version else stored.version
+    )
     if record.provenance.event != "read":
-        version = stored.version if was_read else stored.provenance.read_version
+        version = stored_version if was_read else stored.provenance.read_version
         return update_provenance(record, replaced_version=b"", read_version=version)
-    is_same = was_read and record.version == stored.version
-    version = stored.provenance.replaced_version if is_same else stored.version
+    is_same = was_read and _get_event_version(record) == stored_version
+    version = stored.provenance.replaced_version if is_same else stored_version
     return update_provenance(record, replaced_version=version, read_version=b"")
 
 
@@ -393,6 +409,7 @@ def _apply_older_change(stored: Document, change: Document) -> tuple[Outcome, Do
     text_version = _get_text_version(stored)
     is_later_text = not text_version or _compare_values(change.version, text_version) == 1
     is_later_text &= not _repeats_read(change, stored)
+    is_later_text &= stored.provenance.text_version is not None or not change.provenance.log_version
     if stored.tombstone or change.tombstone or change.keeps_text or not is_later_text:
         return Outcome.SUPERSEDED, stored
     result = _add_causes(replace(stored, text=change.text), list_causes(change))
@@ -484,6 +501,8 @@ def _replace_record(stored: Document, change: Document, rules: Rules, row: Docum
     stored_causes = list_causes(stored) - {cause[0] + UNKNOWN for cause in own_causes}
     if causes := {each for each in stored_causes if not _lifts_cause(each, stored, row, rules)}:
         result = _add_causes(result, causes)
+        if not (own_causes or stored.provenance.log_version):  # The event may precede the marking.
+            result = update_provenance(result, log_version=b"")
         if not (own_causes or (stored.identity == "legacy" and not stored.version)):
             result = _set_part_versions(result, marking_version=_get_marking_version(stored))
     return _set_origin(result, stored, rules)
@@ -502,7 +521,8 @@ def _lifts_cause(cause: str, stored: Document, row: Document, rules: Rules) -> b
         return False
     version = _get_marking_version(stored)
     is_newer = _compare_values(row.version, version) == 1
-    is_newer |= version == stored.version and compare_versions(row, stored) == 1
+    has_log = bool(row.provenance.log_version and stored.provenance.log_version)
+    is_newer |= (version == stored.version or has_log) and compare_versions(row, stored) == 1
     if version and not (row.resets_version or is_newer):
         return False
     return is_cause_shown(cause, row) or (cause[1:] == CONTAINER and rules.mode == "snapshot")
@@ -513,7 +533,7 @@ def _delete_record(
 ) -> tuple[Outcome, Document | None]:
     if stored is None:
         return Outcome.UNCHANGED, _set_origin(change, None, rules)
-    if stored.tombstone and not change.version:
+    if stored.tombstone and not _get_event_version(change):
         return Outcome.UNCHANGED, replace(stored, linked_ids=stored.linked_ids or change.linked_ids)
     tombstone = replace(
         _add_causes(change, list_causes(stored)),

@@ -10,9 +10,12 @@ from msgspec.structs import replace
 from fedanswer.common.protocol.document import MAX_DOCUMENT_ID_LENGTH, Document
 from fedanswer.member.compat import adoption
 from fedanswer.member.compat.retraction_keys import ROW_ID
+from fedanswer.member.importers.debezium import list_encoded_ids
+from fedanswer.member.importers.markings import read_legends
 from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.index.types import KEYLESS_FLAG
 from fedanswer.member.ingest.changes import (
+    NO_TEXT,
     UNMARKED,
     Rules,
     extract_restriction,
@@ -30,6 +33,25 @@ from fedanswer.member.storage.record_copies import is_numbered_row
 from fedanswer.member.storage.store import DocumentStore
 
 _SHARED_IDENTITIES = ("content", "message_id")  # Two sources that have one hold the same record.
+
+
+def _get_member_path(document_id: str) -> str:
+    """Return the path of a file within its archive, or "" if it is in none."""
+    return document_id.lower().partition(".zip/")[2]
+
+
+def _list_unmarked_forms(change: Document) -> list[Document]:
+    """Return an archived file as it was before a legend became its first or last line."""
+    if not (
+        change.identity == "path" and get_marking_level(change) and _get_member_path(change.id)
+    ):
+        return []
+    text = change.text.strip()
+    (first, _, tail), (head, _, last) = text.partition("\n"), text.rpartition("\n")
+    bodies = (b for line, b in ((first, tail), (last, head)) if any(read_legends([], line)))
+    return [
+        replace(change, text=body.strip() + end) for body in bodies for end in ("", "\n", "\r\n")
+    ]
 
 
 class Resolver:
@@ -63,6 +85,7 @@ class Resolver:
         if self._has_aliases:
             keys = [compute_id_alias(item.id) for item in changes]
             keys += (compute_content_alias(item) for item in changes if not item.tombstone)
+            keys += (compute_content_alias(d) for c in changes for d in _list_unmarked_forms(c))
             self._copies = store.read_by_aliases(snapshot, np.array(keys, np.uint64))
             stored |= {item.id: item for group in self._copies.values() for item in group}
         ids = {
@@ -72,6 +95,10 @@ class Resolver:
         if self._has_legacy_documents:
             ids |= {n for d in changes for n in (*d.alias_ids, *adoption.list_merged_ids(d))}
         ids.update(item.padded_id for item in changes if item.padded_id)
+        self._encoded_ids = {
+            item.id: list_encoded_ids(item.id) for item in changes if item.id not in stored
+        }
+        ids.update(*self._encoded_ids.values())
         stored |= store.read_by_ids(snapshot, ids)
 
     def resolve_id(self, change: Document) -> str:
@@ -82,7 +109,7 @@ class Resolver:
         if self._copies:
             copies = self._copies.get(compute_id_alias(change.id), ())
             records += (item for item in copies if get_own_id(item) == change.id)
-        padded = self.stored.get(change.padded_id)
+        padded = self.stored.get(change.padded_id) or self._find_encoded_record(change)
         if padded and padded not in records and not self._rules.is_foreign(padded.source):
             if not records:
                 records.append(padded)
@@ -99,6 +126,7 @@ class Resolver:
         if get_marking_level(change) != UNMARKED:
             is_file = change.identity == "path"
             records += (d for d in self._list_copies(change) if d.identity == "legacy" or is_file)
+            records += self._list_earlier_members(change)
             adopted = self.stored.get(change.alias_ids[0]) if is_file and change.alias_ids else None
             records += [adopted] if adopted and adopted.text == change.text else []
             if get_marking_level(self.stored.get(target)) >= get_marking_level(change):
@@ -110,6 +138,15 @@ class Resolver:
                 if item.id != target and (is_file or item.id not in self._claimed_ids)
             )
         return target
+
+    def _find_encoded_record(self, change: Document) -> Document | None:
+        """Base64 without padding may be another record's key, so its text must be the same."""
+        for name in self._encoded_ids.get(change.id, ()):
+            record = self.stored.get(name)
+            is_own = record and record.source == self._rules.source
+            if record and is_own and ("=" in name or (record.text == change.text != NO_TEXT)):
+                return record
+        return None
 
     def list_further_changes(self, blocked: Mapping[str, Document]) -> list[Document]:
         """Return the changes of other copies, after the last `resolve_id`.
@@ -207,6 +244,12 @@ class Resolver:
             if item.text == change.text and item.fields in ((), change.fields)
         ]
 
+    def _list_earlier_members(self, change: Document) -> list[Document]:
+        """Return the unmarked forms of `change` that its source has from other archives."""
+        copies = (item for form in _list_unmarked_forms(change) for item in self._list_copies(form))
+        key = self._rules.source, _get_member_path(change.id)
+        return [item for item in copies if (item.source, _get_member_path(item.id)) == key]
+
     def _list_earlier_forms(self, change: Document) -> list[Document]:
         """Return an earlier release's documents for `change` that no other change has claimed."""
         ids = adoption.list_legacy_ids(change, self.stored.__contains__)
@@ -257,6 +300,9 @@ class Resolver:
         """
         if recovery.is_id_known(change.id):
             return change.id
+        for name in filter(None, (change.padded_id, *self._encoded_ids.get(change.id, ()))):
+            if recovery.is_id_missing(name) and recovery.find_confirmed_form(change, name):
+                return name
         known_ids = list(adoption.list_legacy_ids(change, recovery.is_id_known))
         free_ids = [n for n in known_ids if n not in self._claimed_ids and n not in self.stored]
         free_ids = list(filter(recovery.is_id_missing, free_ids))
