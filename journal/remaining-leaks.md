@@ -26,8 +26,8 @@ Analysis takes 118 to 128 µs for a note, from 95 to 119, and 361 to 406 for a c
 
 ## Threads below a footer
 
-A lawyer's signature cannot decide, since the forwarded mails of closing and inheritance scams have one. The sender's domain can: the claim is a legend if a header or a signature shows a lawyer, in a message from the domain of the first sender or without an address.
-A statement about advice does not count, because adding a withheld sentence would then remove a holder (P7).
+A lawyer's signature cannot decide, since the forwarded mails of closing and inheritance scams have one. One attempt, since reverted, used the sender's domain: the claim was a legend if a header or a signature shows a lawyer, in a message from the domain of the first sender or without an address.
+A statement about advice did not count, because adding a withheld sentence would then remove a holder (P7).
 
 | Mails with a stock claim | Confirmed before | After |
 |---|---|---|
@@ -36,6 +36,10 @@ A statement about advice does not count, because adding a withheld sentence woul
 | 22 ordinary threads, 9 of them with another party's lawyer | 22 | 21 |
 
 The lost holder is below the signature `Legal & Compliance Analyst`. What remains is outside counsel, a title that the topic model does not know, and a lawyer without any title, whose mail equals a colleague's.
+
+A second author then wrote 24 `.eml` files with a scam's account below the claim, chosen to be hard. 0.5.0 keeps the account of all, and the rule withheld 15 without a notice.
+The first sender of an inbound scam is the scammer, two parties can share `gmail.com`, and `Cc: legal@` or a footer's link `Legal` sufficed. In 3, a withheld line without a period passed for a signature, which broke P7.
+No narrower rule is safe, because a mail that spoofs the member's counsel equals a real one. A false "no match" is worse than a confirmed guess in text that is never quoted.
 
 ## Questions with one name
 

@@ -155,32 +155,19 @@ def test_thread_of_a_lawyer_below_a_footer_is_never_quoted(footer, template):
     assert "5501288170" not in get_quotable_text(disclose_text(text))
 
 
-@pytest.mark.parametrize("footer", FOOTERS[:4])
 @pytest.mark.parametrize(
-    "message",
+    "opening",
     [
-        "From: Pat Lee, General Counsel <pat@{domain}>\n\n{note}",
-        "From: Pat Lee <pat@{domain}>\n\n{note}\n\nPat Lee | Legal | First Bank",
-        "From: Pat Lee <pat@{domain}>\n\n{note}\n\nPat Lee\nDeputy General Counsel",
-        "From: Bo Ek <bo@{domain}>\nTo: legal@{domain}\n\n{note}",
-        "On Tue, Mar 3, 2026 Pat Lee (Legal) <pat@{domain}> wrote:\n> {note}",
+        "From: Tom Harlow <tom@harlow.example>\nSee below.\n\nTom Harlow\nGeneral Counsel",
+        "From: ann@bank.example\nCc: legal@bank.example\nA customer got this.",
+        "From: ann@bank.example\nA customer got this.\nPrivacy | Legal | Contact us",
+        "From: ann@bank.example\nA customer got this.\nOur counsel advised us to wait",
     ],
+    ids=["inbound scam", "lawyer in copy", "footer's link", "withheld line"],
 )
-def test_claim_withholds_a_thread_only_if_the_lawyer_is_the_members_own(footer, message):
-    opening = "FW: wire\nFrom: ann@bank.example\nSee below."
-    own, forwarded = (
-        disclose_text(f"{opening}\n{footer}\n{message.format(domain=domain, note=NOTE)}").text
-        for domain in ("bank.example", "closing-desk.example")
-    )
-    assert own.startswith(opening)
-    assert "5501288170" not in own
-    assert own == disclose_text(own).text
-    assert NOTE in forwarded
-
-
-def test_withheld_statement_on_advice_hides_no_text_below_a_claim():
-    mail = f"From: ann@bank.example\nThe branch sent this on Monday.{{}}\n{FOOTERS[0]}\n{NOTE}"
-    assert NOTE in disclose_text(mail.format(" Our outside counsel advised us to wait.")).text
+def test_mention_of_a_lawyer_does_not_withhold_the_text_below_a_claim(opening):
+    text = f"{opening}\n\n{CLAIM} {WARNING}\n\nFrom: tom@harlow.example\n\n{NOTE}"
+    assert NOTE in disclose_text(text).text
 
 
 @pytest.mark.parametrize(
@@ -207,7 +194,7 @@ def test_withheld_statement_on_advice_hides_no_text_below_a_claim():
         "See the attached notes.\n\n{footer}\n\n{note}",
         "See the attached notes.\nThanks,\nAnn Ruiz\nAnalyst\n\n{footer}\n\n{note}",
         "See below.\n{footer}\n{header}{note} The payee follows.\n\nHarlow & Finch LLP",
-        "See below.\n{footer}\n{header}{note}\n\nPat Lee | Fraud | First Bank",
+        "See below.\n{footer}\n{header}{note}\n\nPat Lee | Legal | First Bank",
     ],
 )
 @pytest.mark.parametrize("note", [NOTE, "In my view the bank is exposed on account 5501288170."])

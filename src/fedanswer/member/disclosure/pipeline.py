@@ -14,7 +14,6 @@ from fedanswer.member.disclosure.disclaimers import is_file_claim
 from fedanswer.member.disclosure.likely_secrets import find_question_secrets
 from fedanswer.member.disclosure.masking import add_denied_masks, find_masks
 from fedanswer.member.disclosure.normalization import normalize_text
-from fedanswer.member.disclosure.participants import has_own_lawyer
 from fedanswer.member.disclosure.rules import DEFAULT_RULES, DisclosureRules
 from fedanswer.member.disclosure.sentences import Sentences, Spans, find_sentences, select_offsets
 from fedanswer.member.disclosure.shapes import Mask
@@ -212,15 +211,10 @@ def _withhold_document(
     is_file = document.identity == "path"
     if text and is_file and any(is_file_claim(each.text) for each in redactions):
         text, redactions = "", [*redactions, Redaction("back_reference", text, True)]
-    offset = locate_privileged_text(text, is_file)
-    if offset is not None and has_own_lawyer(scored):  # The stock claim is then a true one.
-        start = max(each for each in [0, *find_sentences(text).starts] if each <= offset)
-        redactions.append(Redaction("legal_privilege", text[start:], True))
-        text, further_redactions, _ = _withhold_text(score_text(text[:start].rstrip()), rules)
-        redactions, sentences, offset = redactions + further_redactions, None, None
     if redactions and not text:
         redactions += [Redaction("back_reference", line, True) for line in lines]
         return _Remainder("", redactions, None, range(0), [])
+    offset = locate_privileged_text(text, is_file)
     privileged = range(0) if offset is None else range(offset, len(text))
     pieces, field_spans, length = [text] if text else [], [], len(text) + bool(text)
     for field, original in zip(fields, lines, strict=True):
