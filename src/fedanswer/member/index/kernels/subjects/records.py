@@ -223,6 +223,23 @@ def _load_text(workspace: Struct, segment: Struct) -> bool:
 
 
 @subroutine
+def _check_bytes(
+    workspace: Struct, condition: Struct, sentence: int, source: Array, start: int, stop: int
+) -> bool:
+    """Return whether these bytes of `source`, which are `sentence`, pass `condition.check`."""
+    text = workspace.aligner.text
+    if condition.check == NAME_CHECK:
+        is_match = match_text(workspace, condition.name, source, start, stop)
+        return is_match and _offer_mention(workspace, condition, source, sentence)
+    if workspace.passage.flags[sentence] & UNQUOTED:
+        return has_spelled_chunk(condition, text, source, start, stop)
+    split_words(text, source, start, stop)
+    if condition.check == PREFIX_CHECK:
+        return has_prefix(condition, text)
+    return has_spelling(condition, text)
+
+
+@subroutine
 def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sentence: int) -> bool:
     """Return whether the text of `sentence` passes the check of `condition`."""
     subject, passage, text = workspace.subject, workspace.passage, workspace.aligner.text
@@ -231,26 +248,18 @@ def _check_sentence(workspace: Struct, segment: Struct, condition: Struct, sente
     subject.remaining_work -= _SENTENCE_WORK
     source = cast_address(subject.loaded_address + passage.text_offset, np.uint8)
     start, stop = passage.text_offsets[sentence], passage.text_offsets[sentence + 1]
-    if condition.check == NAME_CHECK:
-        is_match = match_text(workspace, condition.name, source, start, stop)
-        return is_match and _offer_mention(workspace, condition, source, sentence)
-    if passage.flags[sentence] & UNQUOTED:
-        return has_spelled_chunk(condition, text, source, start, stop)
-    split_words(text, source, start, stop)
-    if condition.check == PREFIX_CHECK:
-        return has_prefix(condition, text)
-    if has_spelling(condition, text):
+    if _check_bytes(workspace, condition, sentence, source, start, stop):
         return True
-    if passage.flags[sentence] & HAS_MASKED_NAME and stop - start <= MAX_RESTORED_BYTES:
+    has_mask = passage.flags[sentence] & HAS_MASKED_NAME and condition.check != PREFIX_CHECK
+    if has_mask and stop - start <= MAX_RESTORED_BYTES:
         record = cast_address(subject.loaded_address, np.uint8)
         table = locate_spellings(record, segment, subject.record.document & INDEX_MASK)
         span = passage.text_offset + start, passage.text_offset + stop
         restored = get_pointer(subject.restored_text, 0)
         restore_words(restored, record, span, table, condition)
-        split_words(text, restored, 0, stop - start)
-        if has_spelling(condition, text):
+        if _check_bytes(workspace, condition, sentence, restored, 0, stop - start):
             return True
-    if condition.check != PHRASE_CHECK:
+    if condition.check != PHRASE_CHECK or passage.flags[sentence] & UNQUOTED:
         return False
     margin = 2 * condition.letter_count + _MIN_PHRASE_MARGIN
     offset = passage.text_offset
