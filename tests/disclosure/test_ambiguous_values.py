@@ -87,6 +87,24 @@ def test_mentioned_word_is_masked_and_found_only_as_written(statement, kind):
         assert (get_grades(right), get_grades(wrong)) == ({0: "match"}, {})
 
 
+@pytest.mark.parametrize("name", ["Stripe", "Vanguard", "Fidelity"])
+def test_mentioned_ordinary_word_is_found_as_a_name(name):
+    record = f"He logged in and paid {name} on Monday."
+    assert name not in disclose_text(record).text
+    assert grade_record(record, Query(subjects=[Subject(name=name)])) == "match"
+    assert grade_record(record, Query(subjects=[Subject(name="Citadel")])) is None
+
+
+def test_mentioned_word_in_unquoted_text_is_found_as_an_identifier():
+    record = "so I logged in and paid Nelnet" + " and then the money was gone" * 8
+    assert disclose_text(record).unquoted_spans
+    silos = [[record]]
+    answer = ask_question(
+        silos, Query(subjects=[Subject(identifiers=[Part("identifier", "Nelnet")])])
+    )
+    assert get_grades(answer) == {0: "match"}
+
+
 @pytest.mark.parametrize("label", ["branch", "beneficiary", "Merchant"])
 def test_value_of_another_label_is_shown_beside_a_password(label):
     for statement in (
@@ -264,9 +282,38 @@ def test_account_after_a_treatment_is_found(value, account):
 
 @pytest.mark.parametrize("ending", [".", "?"])
 @pytest.mark.parametrize(
-    "reply", ["Okay. It's Juniper.", "Sure.\nCaller: Juniper.", "Yes. Um, hold on. Juniper."]
+    "reply",
+    [
+        *["Okay. It's Juniper.", "Sure.\nCaller: Juniper.", "Yes. Um, hold on. Juniper."],
+        *[
+            "No problem. It's Juniper.",
+            "Happy to. Juniper.",
+            "Okay. Juniper for account 7731004599.",
+        ],
+    ],
 )
 def test_secret_after_a_withheld_prompt_and_a_hesitation_is_withheld(reply, ending):
     later_turn = "Caller: Omar Diaz phoned."
     prompt = f"Agent: Before we discuss the SAR, tell me the code word{ending}"
     assert disclose_text(f"{prompt}\nCaller: {reply}\n{later_turn}").text == later_turn
+
+
+@pytest.mark.parametrize(
+    "reply", ["Okay. Account 7731004599 was emptied.", "Sure. My account is 7731004599."]
+)
+def test_account_after_a_withheld_prompt_and_a_hesitation_is_found(reply):
+    record = f"Agent: Before we discuss the SAR, tell me the code word.\nCaller: {reply}"
+    assert grade_record(record, "account 7731004599") == "match"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "She shared her password with {}, who emptied the account.",
+        "Agent: Can I have your verbal password?\nCaller: Sure thing. It's {}.",
+    ],
+)
+def test_word_that_is_a_secret_or_a_party_is_masked_and_found(statement):
+    record = statement.format("Renaldo")
+    assert "Renaldo" not in disclose_text(record).text
+    assert grade_record(record, "Renaldo") == "match"

@@ -110,3 +110,9 @@ def test_name_of_ordinary_words_in_a_short_question_is_not_sent_as_a_pattern():
 )
 def test_question_for_a_fact_needs_no_selection(question):
     assert parse_question(question).subjects
+
+
+@pytest.mark.parametrize("link", ["goes by", "is known as", "calls himself"])
+def test_alias_after_a_definite_description_needs_no_selection(link):
+    query = parse_question(f"Has any bank seen the man who {link} Marcus Oyelaran?")
+    assert [subject.name for subject in query.subjects] == ["Marcus Oyelaran"]

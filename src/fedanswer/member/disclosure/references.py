@@ -46,6 +46,10 @@ _HESITATIONS = DICTATION_FILLERS | parse_words(
     sure think well yeah yep yes"""
 )
 _PROMPT_ENDINGS = ("?", ":")
+_BARE_ANSWER = re.compile(r"(?:(?:It|That)(?:'s| is) )?[^\W\d]+\d{0,6}\W*")
+_ACCOUNT_STATEMENT = re.compile(
+    r"(?i)(?:my |the )?account(?: number)?(?: is)? #?\d[\d-]{6,}(?: (?:got|has|was) [a-z ]+)?\.?"
+)
 _OWN_SUBJECT = re.compile(r"(?:the |our )?(?:customer|member|victim|suspect|caller)\b", re.I)
 _INDEFINITE_SUBJECT = re.compile(r"(?:an?|another|several|some(?:one)?|many|multiple) ", re.I)
 _PASSIVE_OR_PRONOUN = re.compile(r"\b(?:is|are|was|were|been|its?|they|them|there)\b", re.I)
@@ -140,21 +144,28 @@ def _is_prompt(text: str, sentence: ScoredSentence, following: ScoredSentence) -
     """Return whether `sentence` is a question, or names a secret before another's short turn."""
     if text.endswith(_PROMPT_ENDINGS, 0, sentence.end):
         return True
-    is_short_turn = _is_short(text, following) and match_turn(text, following.marker_start)
+    is_short_turn = _may_be_secret(text, following) and match_turn(text, following.marker_start)
     return bool(is_short_turn) and _names_secret(text, sentence)
 
 
 def _delays_secret(text: str, prompt: ScoredSentence, replies: list[ScoredSentence]) -> bool:
     """Return whether the second of `replies` may answer `prompt`, after a first such as "Sure"."""
-    if len(replies) <= 1 or not _is_short(text, replies[1]):
+    if len(replies) <= 1 or not _may_be_secret(text, replies[1]):
         return False
     turn = match_turn(text, replies[0].marker_start)
     start = turn.end if turn else replies[0].start
     words = LETTER_RUN.findall(text[start : replies[0].end].lower())
-    return bool(words) and _HESITATIONS.issuperset(words) and _names_secret(text, prompt)
+    is_same_line = "\n" not in text[replies[0].end : replies[1].start]
+    is_bare = is_same_line and _BARE_ANSWER.fullmatch(text, replies[1].start, replies[1].end)
+    is_delayed = bool(is_bare or (words and _HESITATIONS.issuperset(words)))
+    return is_delayed and _names_secret(text, prompt)
 
 
-def _is_short(text: str, sentence: ScoredSentence) -> bool:
+def _may_be_secret(text: str, sentence: ScoredSentence) -> bool:
+    """Return whether `sentence` is short, and is no statement on an account."""
+    turn = match_turn(text, sentence.marker_start)
+    if _ACCOUNT_STATEMENT.fullmatch(text, turn.end if turn else sentence.start, sentence.end):
+        return False
     return text.count(" ", sentence.start, sentence.end) < MAX_FRAGMENT_WORDS
 
 

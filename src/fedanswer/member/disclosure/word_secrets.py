@@ -61,7 +61,7 @@ _SAYING = (
     r"|said|says|stated|tried|typed|wrote)"
 )
 _SAID_WORDS = re.compile(rf"\b(?i:{_SAYING}|used?) ['\"]?((?:[A-Z][a-z]+ ){{0,3}}{_LETTERS})\Z")
-_SAYING_LINK = re.compile(rf"(?i).* (?:{_SAYING}|itself) |(?: question)? with ")
+_SAYING_LINK = re.compile(rf"(?i).* (?:{_SAYING}|itself) | question with ")
 # The clause after the label's reports the reply: "; caller answered Rufus."
 _LATER_ANSWER = re.compile(
     r" ?(?:(?:[\w']+ ){0,4}(?:answered|gave|guessed|offered|replied|said|answer was)|[Ii]t was)"
@@ -136,12 +136,16 @@ def find_word_secrets(
         if is_reply:
             if is_last and link[-2:] in (", ", ". ", "! ", "? "):
                 yield from _create_masks(word, is_stated=False)
+            elif is_last and link.endswith((". It's ", ". It is ")):
+                yield from _create_searchable_masks(word)
         elif link in (" ", " (") and not is_question:
             yield from _create_masks(word, is_stated=not is_heading, has_case=not is_heading)
         elif _CHANGE_LINK.fullmatch(link) and (change := _CHANGE.search(text, first, word.start())):
             # A password is replaced with a value, but is changed with a person.
             is_stated = not link.endswith(" with ") or "replac" in change[0].lower()
             yield from _create_masks(word, is_stated)
+        elif is_last and link == " with ":  # "shared her password with Renaldo"
+            yield from _create_searchable_masks(word)
         elif is_last and (
             _SAYING_LINK.fullmatch(link) or (word[0].istitle() and _OWN_CLAUSE.fullmatch(link))
         ):
@@ -174,6 +178,11 @@ def _create_masks(word: re.Match[str], is_stated: bool, has_case: bool = True) -
         start = text.index(" ", start) + 1  # "Gave Sunflower as"
     if is_possible_secret(text, start, end, is_stated, has_case):
         yield Mask(start, end, "secret")
+
+
+def _create_searchable_masks(word: re.Match[str]) -> Iterator[Mask]:
+    """Mask a candidate that may be a party as well, so that an asker who supplies it finds it."""
+    return (mask._replace(is_name=True) for mask in _create_masks(word, is_stated=False))
 
 
 def is_possible_secret(

@@ -25,6 +25,10 @@ MAX_LIST_WORDS = 8
 
 _CONNECTIVES = parse_words("& also as both but nor one plus than using w")
 _COMPARISONS = parse_words("besides like resembling similar such whoever")
+_ALIAS_PHRASES = {
+    *(("goes", "by"), ("going", "by"), ("known", "as")),
+    *((verb, pronoun) for verb in ("calls", "calling") for pronoun in ("herself", "himself")),
+}
 _DEFINITE_WORDS = parse_words("the these this those")
 _CONNECTIVE_TAGS = frozenset(["link", "request", "determiner", "definite", "negating"])
 
@@ -193,7 +197,8 @@ def _describes_own_case(question: Question, span: Span) -> bool:
         return False
     sentence = question.get_sentence(first := span.tokens[0])
     lead = [token for token in sentence[: first.index] if not token.is_consumed]
-    if any("naming" in token.tags for token in lead):
+    last_keys = tuple(token.key for token in lead[-2:])
+    if any("naming" in token.tags for token in lead) or last_keys in _ALIAS_PHRASES:
         return False
     is_personal = first.word.is_given_name and span.is_person
     is_request = any("request" in token.tags or token.key == "else" for token in sentence)
