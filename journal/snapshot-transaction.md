@@ -13,7 +13,7 @@ Searches then saw a mixture of two exports, and a crash or a full disk left it.
 | Memory | Keys and digests stay in arrays. Changes and outcomes are read from the spool again for the report. | `ingest/transaction.py` |
 | Many segments | Beyond 100 small ones they are merged while they wait, since each costs every search | `storage/staging.py` |
 | A feed's write | Only the changes of the records whose digests differ are planned again. After two such rounds, other imports wait for the commit. | `ingest/transaction.py` |
-| A retraction | It never waits for an analysis. The first one costs a check of every change, which records the keys that it looks up. A later one repeats a batch's check only if it has added one of those. | `ingest/retraction_watch.py` |
+| A retraction | It waits only [after two failed commits](bugs/retractions-stall-snapshot.md). The first one costs a check of every change, which records the keys that it looks up. A later one repeats a batch's check only if it has added one of those. | `ingest/retraction_watch.py` |
 | The ledger | One group of entries, which count only all together | `ingest/version_plan.py` |
 
 ## Options that lost

@@ -14,6 +14,8 @@ from fedanswer.common.protocol.document import Deletion, Document, Field
 from fedanswer.member.importers.identity import identify_by_content
 from fedanswer.member.ingest import retraction_watch, session, spool, transaction
 from fedanswer.member.ingest.writing import ImportWriter
+from fedanswer.member.silo.admin.messages import Retract
+from fedanswer.member.silo.admin.server import _RequestHandler
 from fedanswer.member.storage import building, merging
 from tests.index.support import find_ids
 from tests.ingest.test_snapshots import FEED, SNAPSHOT, create_row, create_rows
@@ -140,6 +142,30 @@ def test_feed_that_keeps_changing_its_records_waits_for_the_commit(machine, monk
     assert len(imports) == transaction.MAX_CONCURRENT_ROUNDS + 2
     assert all(each.result().updated_count == 1 for each in imports)
     assert set(machine.read_texts().values()) == {"New.", f"Feed {len(imports) - 1}."}
+
+
+def test_job_that_keeps_retracting_its_records_waits_for_the_commit(machine, monkeypatch):
+    def send_retraction():
+        command = Retract([f"N{len(requests)}"])
+        requests.append(executor.submit(handler._execute_command, command))
+        if machine.imports.admits_retractions.is_set():
+            requests[-1].result()
+
+    def retract_documents(document_ids):
+        assert machine.imports.admits_retractions.is_set()
+        return machine.collection.retract_documents(document_ids)
+
+    machine.import_documents("a", create_rows(20), **SNAPSHOT)
+    silo = Mock(imports=machine.imports, collection=machine.collection)
+    silo.retract_documents = retract_documents
+    requests, handler = [], _RequestHandler(silo, None, None, None, None)
+    handler._run_on_loop = lambda result: result
+    call_before(monkeypatch, Transaction, "_combine_versions", send_retraction)
+    with ThreadPoolExecutor(1) as executor:
+        counts = machine.import_documents("a", create_rows(20, "New."), **SNAPSHOT)
+    assert counts.retracted_count == transaction.MAX_PREEMPTED_COMMITS == len(requests) - 1
+    assert not any(each.result().unknown_ids for each in requests)
+    assert machine.read_texts() == {f"N{n}": "New." for n in range(len(requests), 20)}
 
 
 def test_unrelated_retractions_cause_one_check_of_each_batch(machine, monkeypatch):

@@ -105,6 +105,9 @@ class ImportTracker:
         self.lock = threading.RLock()
         # An import takes it before `lock`. A transaction holds it while it resolves its conflicts.
         self.commit_lock = threading.Lock()
+        # Its holder clears this while a client's new retraction must wait for its commit.
+        self.admits_retractions = threading.Event()
+        self.admits_retractions.set()
         self.sources = SourceRegistry(self.lock, self._add_source_value)
         self.possible_copies = PossibleCopies(self._add_source_value)
         self.has_searchable_copies = False

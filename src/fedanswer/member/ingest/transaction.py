@@ -29,6 +29,7 @@ from fedanswer.member.storage.staging import StagedStore
 from fedanswer.member.storage.store import report_storage_errors
 
 MAX_CONCURRENT_ROUNDS = 2  # After them, other imports wait for the commit.
+MAX_PREEMPTED_COMMITS = 2  # After them, retractions wait too.
 
 
 class _Versions(NamedTuple):
@@ -151,25 +152,33 @@ class _Transaction:
         self._withheld_ids = self._list_withheld_ids()
 
     def write_changes(self, indexes: Iterable[int]) -> None:
-        writer, tracker = self._writer, self._tracker
         self._stage_changes(indexes)
         if not self._batches:
             return
         with self._store.upload_outputs([view.segment for view in self._staging.staged.views]):
             for _ in range(MAX_CONCURRENT_ROUNDS):
                 self._resolve_conflicts()
-            with tracker.commit_lock:
-                commit = None
-                while not commit:  # Retractions do not wait.
-                    self._resolve_conflicts()
-                    versions = self._combine_versions()
-                    commit = tracker.commit_batch(
-                        versions, self._write_documents, writer.rules, writer.origin
-                    )
+            with self._tracker.commit_lock:
+                keys, selection, is_blocked = self._commit_versions()
         for batch in self._batches:
-            rows = versions.keys.searchsorted(batch.versions.keys[batch.has_record])
-            selection = Selection(*(column[rows] for column in commit[0]))
-            writer.finish_commit(*batch.read_outcomes(), selection, commit[1][rows])
+            rows = keys.searchsorted(batch.versions.keys[batch.has_record])
+            selected = Selection(*(column[rows] for column in selection))
+            self._writer.finish_commit(*batch.read_outcomes(), selected, is_blocked[rows])
+
+    def _commit_versions(self) -> tuple[Array, Selection, Array]:
+        """Return the committed keys, and the result of `commit_batch` for them."""
+        writer, tracker, failure_count = self._writer, self._tracker, 0
+        try:
+            while True:
+                self._resolve_conflicts()
+                versions = self._combine_versions()
+                arguments = versions, self._write_documents, writer.rules, writer.origin
+                if commit := tracker.commit_batch(*arguments):
+                    return versions.keys, *commit
+                if (failure_count := failure_count + 1) == MAX_PREEMPTED_COMMITS:
+                    tracker.admits_retractions.clear()
+        finally:
+            tracker.admits_retractions.set()
 
     def _stage_changes(self, indexes: Iterable[int]) -> None:
         self._writer.run_plans(

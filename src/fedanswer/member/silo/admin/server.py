@@ -140,6 +140,7 @@ class _RequestHandler:
                 self._run_on_loop(self._wait_for_recovery())
                 return self._run_on_loop(silo.read_log_anchors())
             case messages.Retract(document_ids):
+                silo.imports.admits_retractions.wait()
                 is_recovering = silo.imports.recovery is not None
                 expected_ids = silo.imports.find_expected_ids(document_ids) if is_recovering else ()
                 unknown_ids = self._run_on_loop(silo.retract_documents(document_ids))
