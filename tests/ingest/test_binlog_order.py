@@ -57,8 +57,8 @@ def test_row_keeps_its_order_with_an_export(machine, import_file, column):
     first, second, third = VERSIONS[column]
     assert import_event(1, "Second.", second) == import_export("First.", first) == {"1": "Second."}
     assert import_export("Third.", third) == import_event(1, "Second.", second) == {"1": "Third."}
-    import_event(2, "Edited.", third)
-    import_export("Edited.", third)
+    import_event(2, "Third.", third)
+    import_export("Third.", third)
     assert import_event(3, "Reverted.", first) == {"1": "Reverted."}
     machine.replace_disk()
     assert import_export("Reverted.", first) == {"1": "Reverted."}

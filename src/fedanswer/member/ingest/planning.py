@@ -124,11 +124,14 @@ class _Planner:
     def create_plan(self, copies: PossibleCopies) -> BatchPlan:
         store, ids = self._store, self._ids
         changed_ids = set(compress(ids, (self._stored_digests != self._digests).tolist()))
-        # No digest covers a marking's cause or a recurring Message-ID.
+        # No digest covers a marking's cause, a recurring Message-ID or a binlog position.
         changed_ids.update(
             item.id
             for item in self._changes
-            if item.is_restricted or item.type == "sar" or item.provenance.message_id
+            if item.is_restricted
+            or item.type == "sar"
+            or item.provenance.message_id
+            or item.provenance.log_version
         )
         changed_ids.update(filter(copies.is_withheld, ids) if copies.has_states else ())
         if self._rules.confirms_feed:  # Nor whether a snapshot has had a version.

@@ -24,9 +24,9 @@ MAX_LISTED_COPY_IDS = 1000
 MAX_REQUEST_IDS = 100_000
 TARGET_BATCH_BYTES = 16 * 2**20
 POSSIBLE_COPY_ADVICE = (
-    "A row that has a retracted record's text and further values may be that record. If so, "
-    "retract it. To have the others searched, import them once without --confirm-new-rows, which "
-    "names them, and then with it"
+    "A row that has a retracted record's text and further values, or its key decoded from "
+    "base64, may be that record. If so, retract it. To have the others searched, import them once "
+    "without --confirm-new-rows, which names them, and then with it"
 )
 
 DocumentId = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_DOCUMENT_ID_LENGTH)]
