@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from fedanswer import Part, Query, Subject
 from fedanswer.importers import read_documents
 from fedanswer.member.disclosure import disclose_text
 from tests.answering.support import grade_record
@@ -64,6 +65,15 @@ def test_guess_is_not_confirmed_without_a_charge(record, question):
         ("We filed a SAR. It was Omar Diaz who opened the account.", "Omar Diaz"),
         ("Mail goes to 4182 Larkspur now.", "4182 Larkspur Ln"),
         ("The teller remembered 07 357 8631 1 from last summer.", "account 0735786311"),
+        (
+            "Agent: Before we discuss the SAR, what is the code word?\n"
+            "Caller: Okay. Account 7731004599, Juniper.",
+            "account 7731004599",
+        ),
+        (
+            "She gave her password and paid Vexley 24 LLC.",
+            Query(subjects=[Subject(identifiers=[Part("identifier", "Vexley 24 LLC")])]),
+        ),
     ],
     ids=[
         "short account in two groups",
@@ -73,6 +83,8 @@ def test_guess_is_not_confirmed_without_a_charge(record, question):
         "back reference",
         "no street type",
         "rare format",
+        "reply to a withheld prompt",
+        "masked word in an identifier",
     ],
 )
 def test_holder_is_listed(record, question):
