@@ -24,3 +24,5 @@ The second row linked `Mary` to `Marshall` and `Marcos`. `subjects`, `name-varia
 ## What remains
 
 The other 54 pairs are no prefix (`Guillermo`, `Memo`), have a name that the 1990 census lacks (`Siddharth`, `Sid`) or has rarely, or extend a name that the table has. Only a larger table can link the first two kinds.
+
+A new link also raises the share of people with a variant of the name. In 711 searches of changed names among 250 million people, 9 matches of another spelling became possible ones. No exact spelling changed, and no holder was lost.

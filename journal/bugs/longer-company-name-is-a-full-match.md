@@ -6,9 +6,9 @@
 
 **Cause:** A leading English word was ignored, since it may be `Paid` or `Merchant`. A stored mention did not show whether its first capital was only the sentence's.
 
-**Fix:** A mention with a legal form keeps the space after a word in lower case. There a capitalized leading word lowers the grade, unless it is a label such as `Payee`.
+**Fix:** A mention with a legal form keeps the space after a word in lower case. There a capitalized leading word lowers the grade, unless it is [a label](label-lowers-a-company-match.md) such as `Payee`.
 
-We asked for 82 company names from real complaints without their first word. Of the 59 inside a sentence, 50 were full matches, and none is now. In one of them the word was no part of the name. All 82 whole names still match.
+We asked for 82 company names from real complaints without their first word. Of the 59 inside a sentence, 50 were full matches, and none is now. In one of them the word was no part of the name. All 82 whole names still match. That was before the list of labels.
 
 **What remains:** At the start of a sentence or a field, a capital is no evidence. 20 of those 23 names are full matches, and in 6 of the 20 the word is no part of the name (`See Transunion LLC`, model-labelled).
 `Account Grain Technology Inc` and `Asset Acceptance LLC` have the same parts of speech. Lowering them all would demote each `Merchant X LLC`.

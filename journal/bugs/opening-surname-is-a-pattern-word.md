@@ -17,6 +17,6 @@
 
 On questions written after that choice, it searches 81 of 140 names, from 14, and reads 2 of 15 descriptions as names, from 1. All are model-written.
 
-**Cost:** A description that is read as a name lists its pattern's holders only as possible matches. `Price wired to Dubai` is still a pattern, since its words describe trade-based laundering.
+**Cost:** A description that is read as a name lists its pattern's holders only as possible matches, or searches the name alone with a notice. Of 50 further descriptions that open with such a word, 8 are read as names, against 1 before (`Cash mailed in a shoebox`). `Price wired to Dubai` is still a pattern, since its words describe trade-based laundering.
 
 **Test:** `tests/query/test_patterns.py`, `tests/answering/test_grades.py`

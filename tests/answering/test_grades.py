@@ -48,8 +48,12 @@ TEXT_CASES = [
         for words, grades in [
             *(("Pacific", POSSIBLE), ("Blue Summit", POSSIBLE), ("GLOBAL", POSSIBLE)),
             *(("Payee", MATCH), ("The", MATCH), ("BNF", MATCH), ("Acme Inc", MATCH)),
+            *(("Beneficiary", MATCH), ("Subject", MATCH), ("Merchant", MATCH)),
+            *(("March", MATCH), ("Monday", MATCH), ("ACH DEBIT", MATCH)),
         ]
     ),
+    ("Quillfeather Freight LLC", "Wire to Pacific Quillfeather Frt LLC.", POSSIBLE),
+    ("Quilfeather Frieght LLC", "Wire to Pacific Quillfeather Freight LLC.", POSSIBLE),
     ("Pacific Quillfeather LLC", "Wire to Pacific Quillfeather LLC.", MATCH),
     ("Quillfeather LLC", "Wire to Pacific Quillfeather LLC.", POSSIBLE),
     *((f"{name} moved to Ohio", f"Dana {name} called.", LISTED) for name in ("Fields", "Powers")),
@@ -163,6 +167,14 @@ def test_excerpt_has_no_qualifier_that_was_not_asked_for(tmp_path):
             id="longer_company_name_that_opens_a_sentence",
         ),
         pytest.param(("Price wired to Dubai", "Dana Price called.", LISTED), id="opening_surname"),
+        pytest.param(
+            ("Cash mailed in a shoebox", "The victim mailed cash in a shoebox.", MATCH),
+            id="opening_object",
+        ),
+        pytest.param(
+            ("Quillfeather LLC", "See the Attached Quillfeather LLC invoice.", MATCH),
+            id="capitalized_word_before_a_company",
+        ),
         pytest.param(("Mr. Sar", "Statement of Sar is attached.", LISTED), id="restricted_surname"),
         pytest.param(
             ("Mr. Marchetti", "Agent: What is your password?\nCaller: Marchetti", LISTED),

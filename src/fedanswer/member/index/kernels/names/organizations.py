@@ -22,11 +22,26 @@ from fedanswer.member.index.kernels.names.words import (
 )
 from fedanswer.member.index.kernels.structs import Struct
 from fedanswer.member.names import flags as flag
+from fedanswer.member.names.table import hash_key_letters
+from fedanswer.member.text.lexicon import MONTHS, parse_words
 
 _MIN_ABBREVIATION_LENGTH = 3
 _MAX_CODE_LENGTH = 4  # In capitals, a word as short as "BNF" is a wire's field tag.
 _CONNECTORS = flag.PARTICLE | flag.CONNECTOR
 _NON_LEADING_WORD = flag.CONNECTOR | flag.FREQUENT_LEGAL_FORM | flag.VALUE_LABEL | flag.ALIAS_LABEL
+# A party's role, a statement's entry type and a day have a capital inside a sentence too.
+_LABELS = parse_words(
+    """accountholder affiliate agent applicant assignee attn beneficiary bene benef biller business
+    cardholder claimant client complainant consignee counterparty creditor cust customer debtor
+    defendant employer entity firm guarantor landlord mbr member merchant messrs mule name orig
+    originator owner party petitioner plaintiff principal re recipient ref respondent subject
+    subsidiary supplier suspect tenant vendor victim
+    ach authorized billpay charge check checkcard credit debit deposit fedwire fraudulent incoming
+    invoice memo outgoing paid pay payment payroll pmt purchase recurring refund return reversal
+    transfer unauthorized wire withdrawal xfer
+    monday tuesday wednesday thursday friday saturday sunday"""
+)
+_LABEL_HASHES = np.array(sorted(map(hash_key_letters, _LABELS.union(MONTHS))), np.int64)
 _DIVIDES_WORDS = flag.SEPARATOR & ~(flag.SPACE | flag.HYPHEN | flag.AMPERSAND)
 _VARIANT, _INCOMPLETE = Reason.VARIANT_SPELLING.value, Reason.INCOMPLETE_NAME.value
 
@@ -103,25 +118,36 @@ def _follows_prose(text: Struct, index: int) -> bool:
 
 
 @subroutine
-def _has_leading_word(text: Struct, name: Struct, start: int, linked: int) -> bool:
-    """Return whether the word before `start` may belong to the name.
+def _has_capitalized_prefix(text: Struct, start: int) -> bool:
+    """Return whether the word before `start` has a capital that only a name would explain."""
+    flags = get_flags(text, start - 1)
+    if not start or get_flags(text, start) & _DIVIDES_WORDS:
+        return False
+    word = text.words[start - 1]
+    if flags & (flag.HAS_DIGIT | flag.LOWER_CASE | _NON_LEADING_WORD) or is_agent_noun(text, word):
+        return False
+    is_label = not flags & flag.TITLE_CASE and word.length <= _MAX_CODE_LENGTH
+    for index in range(len(_LABEL_HASHES)):
+        is_label |= word.hash == _LABEL_HASHES[index]
+    return not is_label and _follows_prose(text, start - 1)
 
-    It does if it replaces the name's first word, or is spelled like a name, unlike "Payee". Its
-    capital is evidence only inside a sentence, and only against a name with a legal form.
+
+@subroutine
+def _has_leading_word(text: Struct, name: Struct, start: int, linked: int) -> bool:
+    """Return whether the word before `start` may belong to the name. A capital is no evidence.
+
+    It does if it replaces the name's first word, or is spelled like a name, unlike "Payee".
     """
     flags = get_flags(text, start - 1)
     if not start or get_flags(text, start) & _DIVIDES_WORDS or flags & flag.HAS_DIGIT:
         return False
     if not linked >> name.first & 1:
         return not flags & flag.LOWER_CASE
-    word = text.words[start - 1]
-    if flags & flag.LOWER_CASE or (not flags & flag.TITLE_CASE and word.length <= _MAX_CODE_LENGTH):
+    is_listed = cast_address(text.words[start - 1].row, np.float32)[flag.WORD_SHARE] > 0
+    if flags & flag.LOWER_CASE or (is_listed and not flags & flag.CENSUS_NAME):  # "Orig"
         return False
-    is_label = flags & _NON_LEADING_WORD != 0 or is_agent_noun(text, word)
-    if name.has_legal_form and not is_label and _follows_prose(text, start - 1):
-        return True
-    is_listed = cast_address(word.row, np.float32)[flag.WORD_SHARE] > 0  # "Orig"
-    return (not is_listed or flags & flag.CENSUS_NAME != 0) and is_probable_name(text, start - 1)
+    is_code = not flags & flag.TITLE_CASE and get_length(text, start - 1) <= _MAX_CODE_LENGTH
+    return not is_code and is_probable_name(text, start - 1)
 
 
 @subroutine
@@ -216,6 +242,10 @@ def evaluate_organization(aligner: Struct, name: Struct) -> bool:
         cost += CLOSE
     if is_misspelled and has_prose and not legal_count:  # "zelle payments" may be no name at all.
         cost = max(cost, LOOSE)
+    if name.has_legal_form and not before and _has_capitalized_prefix(text, first.start):
+        # This evidence is weak, so it lowers a full match and never rejects a possible one.
+        before, cost = True, max(cost, LOOSE)
+        mention.reasons |= _INCOMPLETE
     mention.cost, mention.share, mention.is_whole = (
         cost,
         ORGANIZATIONS_PER_PERSON,
