@@ -195,6 +195,18 @@ def test_one_sentence_of_a_narrative_finds_one_sentence_of_a_long_transcript(ask
     assert CLOSE_RECORD in answer.citations[0].excerpt
 
 
+def test_record_that_rewords_a_sentence_of_a_narrative_is_listed(has_word_vectors):
+    query = Query(
+        pattern="card bebex bobev unknown debez modov overdraft kebev sanction hotel neboz malware "
+        "babek rabov customer check followed pelebov messages fake pilot kazaz promised bakers "
+        "generator kafaz shipment vigek unauthorized migobez"
+    )
+    record = "Bakers paid for a generator on kazaz, and the pilot demanded a check over pelebov."
+    silos = [[ROUTINE_NOTE, record], [ROUTINE_NOTE]]
+    batch = search_texts(silos, query, has_word_vectors=has_word_vectors)
+    assert get_grades(compose_answers(batch)[0]).keys() == {0}
+
+
 def test_answer_does_not_depend_on_its_batch(ask, has_word_vectors):
     silos = [[CLOSE_RECORD, ROUTINE_NOTE], [LOOSE_RECORD], ["Account 4417238890 is a mule."]]
     questions = [
