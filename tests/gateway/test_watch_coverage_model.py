@@ -194,11 +194,3 @@ async def test_stale_member_is_listed_only_while_it_is_stale(client, watches):
         watch = await watches.check_watch(PERSON, first.id)
         assert watch.stale_silos == [silo for each in watch.not_searched for silo in each.silos]
         assert (watch.stale_silos, watch.updates) == (stale_silos, [])
-
-
-async def test_members_first_undated_record_is_no_update(client, watches):
-    first = await client.ask(Query(subjects=SUBJECTS, since=MIDDLE_DAY))
-    await watches.set_watch(PERSON, create_request(first))
-    client.undated_silos = ["slow"]
-    watch = await watches.check_watch(PERSON, first.id)
-    assert ([item.silos for item in watch.not_searched], watch.updates) == ([["slow"]], [])

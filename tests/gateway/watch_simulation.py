@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fedanswer.common.errors import UNREADABLE_ANSWER_MESSAGE, RefusalError
 from fedanswer.common.protocol.answer import Answer, Audit, Citation, Match, SubjectMatch
 from fedanswer.common.protocol.query import NotSearched
-from fedanswer.member.answers.notices import RECENT_RECORDS, UNDATED_RECORDS
+from fedanswer.member.answers.notices import RECENT_RECORDS
 
 CLOCK_OFFSETS_S = {"exact": 0, "slow": -55, "fast": 55}
 AUDIT = Audit("exact", "alice", "purpose", "", "", None, None, "", 1, "", 1, "all_replied", {})
@@ -32,7 +32,7 @@ class SimulatedClient:
     def __init__(self):
         self.time_s, self.measurement = 1_800_000_000.0, "first"
         self.answers, self.missed_silos, self.omissions = {}, [], {}
-        self.stale_silos, self.undated_silos, self.policy_version = [], [], 1
+        self.stale_silos, self.policy_version = [], 1
         self.records = {silo: {} for silo in CLOCK_OFFSETS_S}
         self.policy = SimpleNamespace(member_names=list(CLOCK_OFFSETS_S))
         self.lost_ids, self.fetch_error = set(), None
@@ -68,8 +68,6 @@ class SimulatedClient:
                 matches += self._search_member(silo, query, citations)
         if self.stale_silos:
             not_searched.append(NotSearched(RECENT_RECORDS, "Overdue.", silos=self.stale_silos))
-        if self.undated_silos:
-            not_searched.append(NotSearched(UNDATED_RECORDS, "Undated.", silos=self.undated_silos))
         answer_id, coverage = str(len(self.answers)), (silos, missed, list(exclude_silos))
         fields = matches, citations, *coverage, audit, query, not_searched
         answer = Answer(answer_id, "", "", *fields, page=1, stale_silos=self.stale_silos)

@@ -19,12 +19,7 @@ from fedanswer.common.errors import FedanswerError, RefusalError, is_answer_unre
 from fedanswer.common.logs import log_error
 from fedanswer.common.protocol.answer import Answer
 from fedanswer.common.protocol.query import NotSearched
-from fedanswer.member.answers.notices import (
-    OUTDATED_RECORDS,
-    RECENT_RECORDS,
-    TRUNCATED_RECORDS,
-    UNDATED_RECORDS,
-)
+from fedanswer.member.answers.notices import OUTDATED_RECORDS, RECENT_RECORDS, TRUNCATED_RECORDS
 from fedanswer.member.client.asynchronous import AsyncClient
 from fedanswer.member.gateway.database import Database
 from fedanswer.member.gateway.history import History, SequenceNumber, ignore_not_found
@@ -126,9 +121,9 @@ class _Row(NamedTuple):
 def _list_omissions(items: Iterable[NotSearched]) -> set[tuple[str, str, str]]:
     """Return the omissions that may hide an arrival. Outdated and overdue records arrive later.
 
-    An arrival that did not fit is a change with `has_more`. An undated one is outside the filter.
+    An arrival that did not fit is a change with `has_more`.
     """
-    ignored_texts = OUTDATED_RECORDS, RECENT_RECORDS, TRUNCATED_RECORDS, UNDATED_RECORDS
+    ignored_texts = OUTDATED_RECORDS, RECENT_RECORDS, TRUNCATED_RECORDS
     items = [item for item in items if item.text not in ignored_texts]
     return {(item.text, item.reason, silo) for item in items for silo in item.silos}
 
