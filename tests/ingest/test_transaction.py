@@ -1,7 +1,10 @@
 """A snapshot of many batches commits once, whatever else writes meanwhile."""
 
 import errno
+import gc
+import weakref
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from itertools import count, islice
 from random import Random
@@ -10,17 +13,18 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Deletion, Document, Field
 from fedanswer.member.importers.identity import identify_by_content
 from fedanswer.member.ingest import retraction_watch, session, spool, transaction
 from fedanswer.member.ingest.writing import ImportWriter
 from fedanswer.member.silo.admin.messages import Retract
 from fedanswer.member.silo.admin.server import _RequestHandler
-from fedanswer.member.storage import building, merging
+from fedanswer.member.storage import building, merging, staging
 from tests.index.support import find_ids
 from tests.ingest.test_snapshots import FEED, SNAPSHOT, create_row, create_rows
 from tests.silo.machines import Machine, Stores
-from tests.support import expect_error
+from tests.support import expect_error, wait_until
 
 Transaction = transaction._Transaction
 
@@ -74,6 +78,30 @@ def test_full_disk_leaves_no_change_and_no_file(machine, monkeypatch):
     assert machine.read_texts() == texts
     assert machine.collection.store.builder.list_segments() == names
     check_ledger(machine)
+
+
+def test_failed_snapshot_closes_its_segments(machine, monkeypatch, request):
+    """A removed file occupies the disk until it is closed."""
+
+    def take_or_fail(store, segments):
+        if len(references) == 2:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        references.extend(map(weakref.ref, segments))
+        take_segments(store, segments)
+
+    def scrub_and_check():
+        machine.collection.scrub_files()
+        return not any(reference() for reference in references)
+
+    machine.import_documents("a", create_rows(20), batch_size=20, **SNAPSHOT)
+    references, take_segments = [], staging.StagedStore.take_segments
+    monkeypatch.setattr(staging.StagedStore, "take_segments", take_or_fail)
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    with suppress(FedanswerError):
+        machine.import_documents("a", create_rows(20, "New."), **SNAPSHOT)
+    assert len(references) == 2
+    wait_until(scrub_and_check)
 
 
 def test_ledger_with_a_part_of_the_entries_expects_none_of_them(machine, monkeypatch, tmp_path):

@@ -21,6 +21,7 @@ class Scrubber:
 
     def scrub_files(self, is_full_pass: bool) -> None:
         """Raise at a damaged mapped segment or retraction run, and repair other files."""
+        self._store.close_discarded_segments()
         self._store.restore_deleted_files()
         if is_full_pass:
             self._store.rewrite_catalog()

@@ -4,6 +4,7 @@ Writers build segment files with no lock held. Under the lock they write one cat
 and then publish a new snapshot, so a search never sees what a crash could undo.
 """
 
+import gc
 import os
 import sqlite3
 import tempfile
@@ -15,6 +16,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext, supp
 from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
+from weakref import WeakSet
 
 import msgspec
 import numpy as np
@@ -124,6 +126,7 @@ class DocumentStore:
         )
         self._lock = threading.Lock()
         self._stagings: set[threading.Event] = set()  # Each is set when its writer has ended.
+        self._discarded_segments = WeakSet[Segment]()
         self._watcher = FileWatcher()
         self.get_reference = create_reference_function(reference_key)
         create_directory(directory, 0o700)
@@ -375,7 +378,13 @@ class DocumentStore:
             ended.set()
             for segment in segments:
                 if not segment.may_be_committed:
+                    self._discarded_segments.add(segment)
                     self.builder.remove_segment(segment.name)
+
+    def close_discarded_segments(self) -> None:
+        """Free their disk space. A failed write's exception holds them in a reference cycle."""
+        if self._discarded_segments:
+            gc.collect()
 
     def remove_orphaned_segments(self) -> None:
         """Remove the files that a dead worker, a failed commit or a failed removal has left."""
