@@ -9,6 +9,6 @@
 **Fix:** A streamed change follows a stored read, unless that read has replaced it or a later one. The record remembers the read, so that its repetition is skipped.
 Reads without a version lost, because a second read would be rejected. A kind of version for reads lost, because a repeated file would undo the later changes.
 
-**Cost:** A change that is first imported after a later second read replaces that read. Reads that 0.5.0 stored are not known as such, so import a snapshot. The events in the tests are model-written, and no connector was run.
+**Cost:** A change that is first imported after a later read [may replace it](late-change-replaces-read.md). Reads that 0.5.0 stored are not known as such, so import a snapshot. The events in the tests are model-written, and no connector was run.
 
 **Test:** `tests/ingest/test_table_reads.py`

@@ -7,14 +7,15 @@ from tests.ingest.test_connectors import format_lines
 TIME_MS = 1_773_480_600_000
 
 
-def create_event(connector, operation, position, text="Read.", **columns):
-    """MySQL's read has no server, and the time of the server's zone."""
+def create_event(connector, operation, position, text="Read.", delay_s=0, **columns):
+    """MySQL's read has no server, the time of the server's zone, and an earlier position."""
     row, is_read = {"id": 1, "text": text, "restricted": False} | columns, operation == "r"
-    origin = {"db": "cases", "table": "notes", "lsn": position}
+    time_ms = TIME_MS + (position + delay_s) * 1000
+    origin = {"db": "cases", "table": "notes", "lsn": position, "ts_ms": time_ms}
     if connector == "mysql":
-        time_ms = TIME_MS + position * 1000 + is_read * 13 * 3_600_000
+        time_ms += is_read * 13 * 3_600_000
         origin |= {"lsn": None, "ts_ms": time_ms, "server_id": 7 * (not is_read)}
-        origin |= {"file": "log.000003", "pos": position, "row": 0}
+        origin |= {"file": "log.000003", "pos": position - 15 * is_read, "row": 0}
     image = {"before" if operation == "d" else "after": row}
     return image | {"op": operation, "source": origin}
 
@@ -62,3 +63,18 @@ def test_second_read_outranks_the_changes_that_it_has_replaced(import_events):
     import_events(("r", 100), ("u", 150, "Edited."))
     assert import_events(("r", 200, "Second."), ("u", 150, "Edited."), ("r", 100)) == "Second."
     assert import_events(("u", 190, "New."), ("r", 200, "Second.")) == "New."
+
+
+@pytest.mark.parametrize("operation", ["u", "d"])
+def test_change_from_days_before_a_read_is_skipped(import_events, operation):
+    import_events(("r", 100))
+    assert import_events((operation, 90, "Old.", -3 * 86_400)) == "Read."
+
+
+@pytest.mark.parametrize("operation", ["u", "d"])
+def test_change_from_just_before_a_read_is_skipped(request, import_events, operation):
+    if request.node.callspec.params["import_events"] == "postgresql":
+        reason = "Neither its position nor its time shows whether the read has seen it"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+    import_events(("r", 100))
+    assert import_events((operation, 50, "Old.")) == "Read."

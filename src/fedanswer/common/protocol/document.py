@@ -52,6 +52,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     An `event` is Debezium's read of a table, or a streamed change. A read replaced the version
     `replaced_version`. `read_version` is that of the last read, once a change has replaced it.
     `log_version` is the time and position of a MySQL event, if its row has a version of its own.
+    `event_time_s` is when the database committed or read the row, or 0 if that is unknown.
     """
 
     marking_causes: tuple[str, ...] = ()
@@ -64,6 +65,7 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     replaced_version: bytes = b""
     read_version: bytes = b""
     log_version: bytes = b""
+    event_time_s: int = 0
 
 
 NO_PROVENANCE = Provenance()

@@ -35,6 +35,7 @@ class Row(NamedTuple):
     values: Any
     encoded: Any = None
     lacks_schema: bool = False
+    time_ms: Any = None  # The event's `source.ts_ms`.
 
 
 def is_envelope(record: Mapping[Any, Any]) -> bool:
@@ -53,7 +54,8 @@ def unwrap_event(record: Any) -> list[Row]:
             schema, record = record.get("schema"), record["payload"]
     schemas = _list_field_schemas(schema)
     if "op" not in record or record.keys().isdisjoint(("before", "after")):
-        return [Row(_decode_row(record, schemas), record) if schemas else Row(record)]
+        values, encoded = (_decode_row(record, schemas), record) if schemas else (record, None)
+        return [Row(values, encoded, False, record.get("__source_ts_ms"))]
     names = [name for name in ("before", "after") if record.get(name)]
     origin = record["source"] if isinstance(record.get("source"), dict) else {}
     if origin.get("connector") == "mongodb" or any(isinstance(record[n], str) for n in names):
@@ -66,7 +68,7 @@ def unwrap_event(record: Any) -> list[Row]:
     for name in names:
         extras = {"__op": record["op"] if name == names[-1] else "d"} | columns
         values = _decode_row(record[name], _list_field_schemas(schemas.get(name)))
-        rows.append(Row(values | extras, record[name] | extras, not schemas))
+        rows.append(Row(values | extras, record[name] | extras, not schemas, origin.get("ts_ms")))
     return rows
 
 

@@ -21,6 +21,7 @@ from fedanswer.common.protocol.document import (
     Document,
     DocumentType,
     Provenance,
+    update_provenance,
 )
 from fedanswer.member.importers.change_columns import has_placeholder
 from fedanswer.member.importers.debezium import (
@@ -109,10 +110,10 @@ def convert_record(source: Source, record: Any) -> Iterator[Change]:
             change = _convert_object(source, row.values, row.lacks_schema)
         except InputError as error:
             if error.restriction:
-                error.restriction = _add_encoded_key(source, row, error.restriction)
+                error.restriction = _add_encoded_key(source, row, _add_time(row, error.restriction))
             raise
         if change:
-            yield _add_encoded_key(source, row, change)
+            yield _add_encoded_key(source, row, _add_time(row, change))
         if isinstance(change, Document) and not source.relative_path:  # A stream may never end.
             yield from source.before_images.pop_deletions()
 
@@ -141,6 +142,12 @@ def _omit_unchanged_key(source: Source, rows: list[Row]) -> list[Row]:
         return rows[1:]
     old_key, new_key = _read_key(source, before), _read_key(source, after)
     return rows if old_key and new_key and old_key != new_key else rows[1:]
+
+
+def _add_time(row: Row, change: T) -> T:
+    if change.provenance.event and isinstance(row.time_ms, int) and 0 < row.time_ms < 2**63:
+        return update_provenance(change, event_time_s=row.time_ms // 1000)  # type: ignore[type-var]
+    return change
 
 
 def _add_encoded_key(source: Source, row: Row, change: T) -> T:

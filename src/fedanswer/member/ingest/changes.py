@@ -41,6 +41,7 @@ UNMARKED, SAR, RESTRICTED = range(3)
 _BINLOG_VERSION = struct.Struct(">xQI16s")  # A time, the ID of a log, and a position in it.
 _WITHHELD_CAUSE = RESTRICTED_KIND + OTHER_RECORD
 _MAX_STATEMENT_US = 3600 * 10**6
+_MAX_READ_DELAY_S = 24 * 3600  # A snapshot's duration, and the offset of MySQL's time zone.
 _MAX_REPEATED_LENGTH = 2**16
 
 
@@ -178,8 +179,14 @@ def _follows_read(change: Document, stored: Document) -> bool:
     """A read has the position of its start, or its own time. A later commit may have less."""
     if (change.provenance.event, stored.provenance.event) != ("change", "read"):
         return False
-    order = _compare_values(_get_event_version(change), stored.provenance.replaced_version)
-    return order in (1, None)
+    if 0 < change.provenance.event_time_s < stored.provenance.event_time_s - _MAX_READ_DELAY_S:
+        return False
+    versions = _get_event_version(change), _get_event_version(stored)
+    if all(each[:1] == TIME_VERSION and len(each) == _BINLOG_VERSION.size for each in versions):
+        position, read_position = (_BINLOG_VERSION.unpack(each)[2] for each in versions)
+        if position < read_position:  # MySQL logs a change at its commit.
+            return False
+    return _compare_values(versions[0], stored.provenance.replaced_version) in (1, None)
 
 
 def _repeats_read(change: Document, stored: Document) -> bool:
@@ -367,12 +374,16 @@ def _restrict_record(stored: Document | None, change: Document, rules: Rules) ->
         return _hide_record(stored, change)  # `change` is the marking of another source's copy.
     result = replace(_add_causes(stored, causes), version=change.version or stored.version)
     if _get_event_version(change):
-        event, log_version = change.provenance.event, change.provenance.log_version
-        result = update_provenance(result, event=event, log_version=log_version)
+        result = _copy_event(result, change)
     result = _set_part_versions(
         result, marking_version=result.version, text_version=_get_text_version(stored)
     )
     return _set_origin(result, stored, rules)
+
+
+def _copy_event(record: Document, other: Document) -> Document:
+    names = "event", "log_version", "event_time_s"
+    return update_provenance(record, **{name: getattr(other.provenance, name) for name in names})
 
 
 def _set_origin(record: Document, stored: Document | None, rules: Rules) -> Document:
@@ -384,8 +395,7 @@ def _set_origin(record: Document, stored: Document | None, rules: Rules) -> Docu
         is_from_feed &= stored.provenance.is_from_feed
         is_marking = get_marking_level(record) > get_marking_level(stored)
         if stored.provenance.log_version and not (record.provenance.log_version or is_marking):
-            event, log_version = stored.provenance.event, stored.provenance.log_version
-            record = update_provenance(record, event=event, log_version=log_version)
+            record = _copy_event(record, stored)
     table_name = record.provenance.table_name or stored.provenance.table_name
     record = update_provenance(record, is_from_feed=is_from_feed, table_name=table_name)
     return _set_read_versions(record, stored)
