@@ -180,6 +180,10 @@ def test_excerpt_has_no_qualifier_that_was_not_asked_for(tmp_path):
             ("Mr. Marchetti", "Agent: What is your password?\nCaller: Marchetti", LISTED),
             id="name_after_password_request",
         ),
+        pytest.param(
+            ("check washing", "Type: (X) Romance scam ( ) Check washing", NO_FULL_MATCH),
+            id="round_empty_box",
+        ),
         pytest.param(("check washing", "Scheme: check washing\n[ ]", MATCH), id="later_empty_box"),
         pytest.param(
             (

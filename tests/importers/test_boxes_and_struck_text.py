@@ -5,6 +5,7 @@ from itertools import combinations, product
 
 import pytest
 
+from fedanswer.common.protocol.document import Document
 from fedanswer.member.compat.row_text import normalize_words
 from fedanswer.member.disclosure import disclose_document
 from tests.answering.support import grade_record
@@ -33,6 +34,14 @@ def test_only_the_checked_option_matches(read_file, layout, checked_index):
     assert re.findall(r"\[(.)\]", text) == ["x" if i == checked_index else " " for i in range(3)]
     matches = [option for option in OPTIONS if grade_record(text, option.lower()) == "match"]
     assert matches == [OPTIONS[checked_index]], text
+
+
+@pytest.mark.parametrize("gap", ["  ", "\t"])
+@pytest.mark.parametrize("label", ["Type:", "Reason"])
+def test_labeled_list_of_boxes_is_no_table(label, gap):
+    items = [f"{gap}[{mark}]{gap}{option}" for mark, option in zip("x  ", OPTIONS, strict=True)]
+    text = disclose_document(Document("1", label + "\n".join(items))).text
+    assert text.split() == f"{label}{''.join(items)}".split()
 
 
 @pytest.mark.parametrize(

@@ -137,7 +137,7 @@ def _read_table(lines: list[str], start: int) -> Rewrite:
         cells = _split_cells(lines[start], delimiter)
         # Prose has commas too, so a table with a space after each needs more evidence.
         is_spaced = delimiter in ",;" and f"{delimiter} " in lines[start]
-        if len(cells) < 2 or (len(cells) == 2 and _BOX.fullmatch(cells[0])):  # A list's item.
+        if len(cells) < 2 or _is_option(cells, "".join(lines[start + 1 : start + 2])):
             continue
         has_header = _may_be_header(cells, is_spaced)
         if not (has_header or _is_heading(cells[0])):
@@ -159,6 +159,14 @@ def _read_table(lines: list[str], start: int) -> Rewrite:
             rows = list(map(_join_fragments, rows))
         return list(format_table(rows)), ends[-1]
     return [], next_start
+
+
+def _is_option(cells: list[str], next_line: str) -> bool:
+    """Return whether `cells` are an item of a list of boxes. The first may follow its label."""
+    if len(cells) == 2 and _BOX.fullmatch(cells[0]):
+        return True
+    is_labeled = not _BOX.match(cells[0]) and _BOX.match(cells[1])
+    return bool(cells[0] and is_labeled and _BOX.match(next_line.lstrip(_RULE_CHARACTERS)))
 
 
 def _is_dictated(cells: list[str]) -> bool:
