@@ -1,14 +1,17 @@
 """Qualifiers and inferred dates are searched, although they identify no record."""
 
+from contextlib import closing
 from datetime import date, timedelta
 from itertools import permutations
+from random import Random
 
 import pytest
 from msgspec.structs import replace
 
 from fedanswer.member.importers import read_documents
 from tests.answering.test_grades import ABSENT, LISTED, MATCH, list_wrong_grades
-from tests.index.support import find_ids
+from tests.index.support import find_ids, open_collection
+from tests.silo.machines import import_into
 
 HEADER = "Customer Name,DOB,Address,City,State,Login IP,Alert Date,Notes\n"
 ROWS = (
@@ -133,3 +136,48 @@ def test_repetitions_of_a_row_are_bounded(machine, import_file, sentence_count, 
 def test_date_between_two_others_of_its_month(machine, import_file):
     import_file("a.csv", format_daily_rows("Velocity rule hit.", 3))
     assert find_ids(machine.collection, "velocity", since=date(2026, 1, 2), until=date(2026, 1, 2))
+
+
+def test_snapshot_corrects_a_row_without_a_key(machine, import_file):
+    for row in ROWS[1], ROWS[0]:
+        import_file("alerts.csv", HEADER + row, mode="snapshot")
+    assert machine.counts.updated_count == 1
+    check_grades(
+        machine,
+        ("Fay Thornton DOB 03/14/1974", MATCH),
+        ("Fay Thornton DOB 07/22/1991", ABSENT),
+        ("Fay Thornton since June 2026", ABSENT),
+    )
+
+
+@pytest.mark.parametrize("batch_size", [1, 2, 9])
+def test_snapshot_of_rows_with_one_derived_id_equals_a_first_import(
+    machine, import_file, tmp_path, batch_size
+):
+    def import_rows(rows, **options):
+        import_file("alerts.csv", HEADER + "".join(rows), batch_size=batch_size, **options)
+        return machine.counts
+
+    random, options = Random(batch_size), {"source": "alerts", "mode": "snapshot"}
+    edits = ("1974-03-14", ""), ("Dayton", ""), ("Fay", "Ida")
+    all_rows = [*ROWS, *(ROWS[0].replace(*edit) for edit in edits)]
+    backup = last_rows = None
+    for number in range(20):
+        rows = random.choices(all_rows, k=random.randint(1, 4))
+        if backup and random.random() < 0.2:
+            machine.replace_disk(backup)
+            import_rows(last_rows, **options)
+            assert machine.is_complete
+        assert import_rows(rows, is_dry_run=True, **options) == import_rows(rows, **options)
+        with closing(open_collection(tmp_path / f"expected{number}")) as collection:
+            import_into(collection, read_documents([tmp_path / "alerts.csv"]))
+            expected = collection.store.read_by_keys(collection.store.list_versions().keys)
+            assert describe_rows(machine.read_documents().values()) == describe_rows(expected)
+        counts, last_rows = import_rows(rows, **options), rows
+        assert counts.unchanged_count == len(rows)
+        if random.random() < 0.3:
+            machine.write_backup(backup := tmp_path / f"backup{number}")
+
+
+def describe_rows(documents):
+    return {d.id: ({*d.qualifiers}, d.inferred_date, d.earlier_dates) for d in documents}

@@ -73,6 +73,7 @@ class Rules(NamedTuple):
     keeps_legacy_markings: bool = False
     is_old_snapshot: bool = False  # It precedes versions that a recovery waits for.
     confirms_feed: bool = False  # It is a snapshot of a source that has had other imports too.
+    has_merged_rows: bool = False  # Each row has the values of all with its ID (`MergedRows`).
     table_names: frozenset[str] = frozenset()  # Those whose events have had the source's texts.
     is_withheld: Callable[[str], bool] = frozenset[str]().__contains__
 
@@ -140,6 +141,7 @@ def get_stored_form(change: Document, source: str) -> Document:
         party_labels=change.party_labels,
         qualifiers=change.qualifiers,
         inferred_date=change.inferred_date,
+        earlier_dates=change.earlier_dates,
         provenance=change.provenance,
     )
 
@@ -457,21 +459,29 @@ def _get_comparable_row(stored: Document, row: Document) -> Document:
     return replace(row, party_labels=stored.party_labels)
 
 
-def _merge_qualifiers(stored: Document, change: Document) -> Document:
+def merge_qualifiers(stored: Document, change: Document) -> Document:
     """Rows that differ only in qualifiers or inferred dates have one ID, and none may be ruled out.
 
     The result does not depend on the order of the rows, so that a recovery reproduces it.
     """
+    if stored is change:
+        return change
     merged = {(index, item.label): (index, item) for index, item in change.qualifiers}
+    stored_keys = []
     for index, item in stored.qualifiers:
         if (owner := stored.fields[index]) not in change.fields:
             continue
         if stored.fields != change.fields:  # The columns have moved.
             index = change.fields.index(owner)
-        if merged.setdefault((index, item.label), (index, item))[1].value != item.value:
-            merged[index, item.label] = index, replace(item, value="")
+        stored_keys.append(key := (index, item.label))
+        if merged.setdefault(key, (index, item))[1].value != item.value:
+            merged[key] = index, replace(item, value="")
+    if merged.keys() == {*stored_keys}:  # A row that adds no column keeps their order.
+        merged = {key: merged[key] for key in stored_keys}
     times = [each for each in (stored.inferred_date, change.inferred_date) if each]
-    dates = _select_dates({*map(get_utc_date, times), *stored.earlier_dates}, change)
+    dates = _select_dates(
+        {*map(get_utc_date, times), *stored.earlier_dates, *change.earlier_dates}, change
+    )
     return replace(
         change,
         qualifiers=(*merged.values(),),
@@ -499,8 +509,8 @@ def _precedes_deletion(stored: Document, row: Document, rules: Rules) -> bool:
 
 def _replace_record(stored: Document, change: Document, rules: Rules, row: Document) -> Document:
     result = change
-    if row.identity == "content" and has_qualifiers(stored):
-        result = _merge_qualifiers(stored, change)
+    if row.identity == "content" and has_qualifiers(stored) and not rules.has_merged_rows:
+        result = merge_qualifiers(stored, change)
     if not (change.version or row.resets_version):
         result = replace(result, version=stored.version)
     if change.keeps_text:

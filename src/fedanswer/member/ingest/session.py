@@ -37,6 +37,7 @@ from fedanswer.member.ingest.dry_run import PredictedStore
 from fedanswer.member.ingest.file_rows import FileRows
 from fedanswer.member.ingest.former_keys import FormerKeys
 from fedanswer.member.ingest.keyless import KeylessReview, count_keyless_rows
+from fedanswer.member.ingest.merged_rows import MergedRows
 from fedanswer.member.ingest.planning import BatchPlan
 from fedanswer.member.ingest.possible_copies import CopyState
 from fedanswer.member.ingest.recovery import Origin
@@ -140,6 +141,8 @@ class ImportSession:
             self._is_replay = self._is_missing and tracker.replay is not None
             has_history = bool(len(self._source_keys) or self._review or versions)
             self._is_guarded = self._mode == "snapshot" and has_history
+            self._merged_rows = MergedRows(self._spool)
+            self._writer.rules = self._writer.rules._replace(has_merged_rows=self._is_guarded)
             if not self._is_guarded:
                 self._remember_settings()
             self._resources = stack.pop_all()
@@ -227,6 +230,8 @@ class ImportSession:
             if skipped_count:
                 writer.report_counts(ImportCounts(unchanged_count=skipped_count))
         rejected_count += writer.counts.rejected_count
+        store = self._tracker.collection.store
+        self._merged_rows.complete_rows(store, [self._changes, self._new_rows])
         conflicts = self._order.list_conflicts()
         absent_keys, newer_ids = self._find_absent_keys()
         if self._review and self._is_snapshot_old(self._review, absent_keys):
@@ -473,6 +478,7 @@ class ImportSession:
         is_reviewed = not is_declared and keyless.needs_review(changes)
         if not (is_guarded or is_reviewed or self._queues_by_id):
             return changes, None
+        changes = self._merged_rows.merge_batch(changes) if is_guarded else changes
         plan, immediate = self._writer.plan_changes(changes), []
         spooled_count = len(self._changes) + len(self._new_rows)
         keyless.add_plan(changes, plan)
@@ -482,6 +488,7 @@ class ImportSession:
                 replaced_ids = self._review.add_plan(changes, plan)
         if is_guarded:
             self._order.add_plan(changes, plan)
+            self._merged_rows.add_plan(changes, plan)
             self._deleted_count += plan.outcomes.count(Outcome.DELETED)
         is_unchanged = plan.outcomes.count(Outcome.UNCHANGED) == len(changes)
         written = {item.id: item for item in compress(plan.records, plan.is_written.tolist())}
@@ -513,6 +520,8 @@ class ImportSession:
                 self._writer.marked_ids.update([plan.ids[index]] * (outcome is Outcome.UPDATED))
             if queue is not None:
                 queue.append(self._spool.add_change(change))
+                if is_guarded:
+                    self._merged_rows.add_spooled(change, plan.change_keys[index], queue[-1])
             else:
                 immediate.append(change)
         if len(self._writer.marked_ids) > marked_count:  # Other copies have those markings too.
