@@ -277,3 +277,10 @@ The stores had reached 85 to 96% for one interval of 5 s in the earlier loads to
 ## The question for the fifteenth run
 
 **What do the stores do while they are saturated by a provider's return?** The build has the sampler, and the outage is repeated so that the ledgers grow.
+
+## The fifteenth run
+
+Commit `6c48b269`, with up to 67% steal. Four returns in a load of 170 s took the median store to 73 to 80%. One more, after eight cold starts, took it to 83% for 5 s. **The saturation did not recur, so its cause is unknown.** Neither load's answers were checked.
+
+The profile of a return is flat: syncs are 22%, replies 14 to 21%, and handshakes 4 to 6%. Only one cost grew with the number of boots. Listing a member's extents walked all earlier members' streams, and rose from 2 to 7%. It now starts at that member's first.
+The saturated load also had stores with 45 GB, disks over 80% full, and investigators who had asked in eleven earlier loads. This run had none of those.

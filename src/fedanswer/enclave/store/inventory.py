@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterable, Iterator
-from itertools import islice, takewhile
+from itertools import takewhile
 from typing import Generic, TypeVar
 
 from fedanswer.common.replication.streams import Extent, RecordKey
@@ -78,8 +78,8 @@ class Inventory:
     def iterate_extents(self, prefix: bytes, start: RecordKey) -> Iterator[Extent]:
         """Yield the extents from `start` on, in key order, of the streams that have `prefix`."""
         first = bisect_left(self.streams, max(prefix, start.stream))
-        for stream in islice(self.streams, first, None):
-            if not stream.startswith(prefix):
+        for index in range(first, len(self.streams)):  # `islice` would visit each earlier one.
+            if not (stream := self.streams[index]).startswith(prefix):
                 return
             first_index = start.record_index if stream == start.stream else 0
             for extent in self.list_extents(stream):
