@@ -21,6 +21,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [adjacent-markup-joins-values](adjacent-markup-joins-values.md) | A footnote's number was joined to an account |
 | [adoption-hides-unmarked-row](adoption-hides-unmarked-row.md) | The upgrade's snapshot restricted an unmarked row |
 | [adoption-publishes-retracted-columns](adoption-publishes-retracted-columns.md) | Adoption published the columns of a retracted row |
+| [alias-needs-a-selection](alias-needs-a-selection.md) | A question about an alias needed a selection |
 | [aligned-case-list-loses-marking](aligned-case-list-loses-marking.md) | A list of cases that was aligned with spaces lost its `Restricted` column |
 | [animation-reveals-transparent-text](animation-reveals-transparent-text.md) | Any animation revealed transparent text |
 | [announced-code-reply-not-masked](announced-code-reply-not-masked.md) | A code was quoted after "I sent you a code. Can you read it back?" |
@@ -196,6 +197,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [failed-retraction-discards-correction](failed-retraction-discards-correction.md) | After a failed retraction, a correction had no effect |
 | [failed-retraction-undoes-next-retraction](failed-retraction-undoes-next-retraction.md) | One failed sync undid the next retraction |
 | [failed-save-repeats-search](failed-save-repeats-search.md) | A call whose saves failed was searched about seven times |
+| [failed-snapshot-keeps-disk-full](failed-snapshot-keeps-disk-full.md) | A snapshot that filled the disk and failed did not return the space |
 | [failed-thread-start-blocks-ledger](failed-thread-start-blocks-ledger.md) | One failed thread start blocked a silo's ledger |
 | [fault-backlog-taken-for-burst](fault-backlog-taken-for-burst.md) | A fault's backlog was taken for a burst, and a burst near an outage was not |
 | [fault-scenarios-at-120-silos](fault-scenarios-at-120-silos.md) | Three fault scenarios fail with 120 silos (open on busy machines) |
@@ -274,12 +276,14 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [keyless-rows-rule-each-other-out](keyless-rows-rule-each-other-out.md) | Of two keyless rows that differed only in a birth date or a city, the last one hid the first |
 | [killed-waiting-snapshot-blocks-all-imports](killed-waiting-snapshot-blocks-all-imports.md) | A killed snapshot that waited for another blocked every import |
 | [label-hides-next-sentences-account](label-hides-next-sentences-account.md) | A label hid the next sentence's account, and missed a name in capitals |
+| [label-lowers-a-company-match](label-lowers-a-company-match.md) | A role or a month before a company's name lowered or lost its match |
 | [label-of-a-value-is-a-subject](label-of-a-value-is-a-subject.md) | The label of a value was searched as a name |
 | [labelled-row-returns-without-identifier-column](labelled-row-returns-without-identifier-column.md) | A retracted row with a label returned without its identifier |
 | [labelled-secret-formats-not-masked](labelled-secret-formats-not-masked.md) | Passwords and identity numbers were quoted in system formats |
 | [large-file-keeps-old-reading-after-upgrade](large-file-keeps-old-reading-after-upgrade.md) | A large file kept its old reading after the upgrade |
 | [large-summaries-exceed-a-read](large-summaries-exceed-a-read.md) | A run of large summaries could never be listed |
 | [large-summary-breaks-audit](large-summary-breaks-audit.md) | A summary of over 256 answers broke a member's audit |
+| [late-change-replaces-read](late-change-replaces-read.md) | Debezium's older changes replaced a newer read of their table |
 | [late-reply-hides-share](late-reply-hides-share.md) | A late reply emptied the share dialog's list |
 | [latency-rise-refuses-waiting-calls](latency-rise-refuses-waiting-calls.md) | A longer round trip failed calls that waited for all silos |
 | [later-pause-loses-to-clock-skew](later-pause-loses-to-clock-skew.md) | A later pause lost to an earlier resume |
@@ -296,11 +300,13 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [limit-remedy-is-refused](limit-remedy-is-refused.md) | "Ask again without" was refused for the charge of the refusal |
 | [line-joining-loses-or-leaks-values](line-joining-loses-or-leaks-values.md) | Joined lines lost labels and values |
 | [list-marker-removal-deletes-content](list-marker-removal-deletes-content.md) | Boxes, amounts and initials were deleted as list markers |
+| [list-of-boxes-is-read-as-a-table](list-of-boxes-is-read-as-a-table.md) | A list of boxes after a label was read as a table |
 | [listed-value-form-not-found](listed-value-form-not-found.md) | Attached characters hid a value |
 | [listeners-accept-bursts-late](listeners-accept-bursts-late.md) | A gateway, and a coordinator with few descriptors, accepted a burst of connections late |
 | [live-roots-refusal-becomes-search](live-roots-refusal-becomes-search.md) | A live root's refusal of a second answer made the client search again |
 | [load-hides-its-error](load-hides-its-error.md) | A standby test reported a timeout instead of its load's error |
 | [local-pair-shares-trust-directory](local-pair-shares-trust-directory.md) | A local cluster's pair shared its keys and trust directory |
+| [lone-name-after-password-with-is-lost](lone-name-after-password-with-is-lost.md) | A lone name after "password with" was lost |
 | [long-account-has-a-notice-in-every-screening](long-account-has-a-notice-in-every-screening.md) | A screening reported every long account as not searched, and free lookups read a spaced number by groups |
 | [long-command-reorders-earlier-files](long-command-reorders-earlier-files.md) | A long command reordered the files beside it |
 | [long-cr-mailbox-crashes-import](long-cr-mailbox-crashes-import.md) | A long mailbox with CR line ends crashed the import |
@@ -331,6 +337,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [marking-leaves-labelled-copy-of-dated-export](marking-leaves-labelled-copy-of-dated-export.md) | A restriction left a labelled row's earlier copy |
 | [mask-hides-ordinary-value](mask-hides-ordinary-value.md) | A mask hid an ordinary value without notice |
 | [masked-code-loses-its-letters](masked-code-loses-its-letters.md) | A masked code was missed if the record showed its letter groups |
+| [masked-word-is-missed-as-a-name](masked-word-is-missed-as-a-name.md) | A masked ordinary word was missed as a name |
 | [masked-word-missed-without-notice](masked-word-missed-without-notice.md) | A masked word of a pattern or an address was missed without a notice |
 | [matching-typed-part-is-refused](matching-typed-part-is-refused.md) | The check of typed parts refused some that matched |
 | [mbox-messages-lost](mbox-messages-lost.md) | An mbox file gave only its first message |
@@ -420,7 +427,6 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [oversized-call-waits-for-parser](oversized-call-waits-for-parser.md) | An oversized request was refused as `overloaded` |
 | [oversized-record-fails-whole-batch](oversized-record-fails-whole-batch.md) | One request failed the other questions of its batch |
 | [overtaken-original-uses-free-repeat](overtaken-original-uses-free-repeat.md) | A call was charged twice after a resend overtook its original |
-| [own-lawyers-thread-confirms-a-guess](own-lawyers-thread-confirms-a-guess.md) | A guess was confirmed in a thread with the member's own lawyer |
 | [padded-id-undoes-retraction](padded-id-undoes-retraction.md) | A padded ID undid a retraction |
 | [padded-key-differs-between-formats](padded-key-differs-between-formats.md) | A padded key had another ID in JSON than in CSV |
 | [padded-policy-stops-service](padded-policy-stops-service.md) | One member padded a policy's signatures, and clients got no answer |
@@ -544,6 +550,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [repeated-secret-masks-surname](repeated-secret-masks-surname.md) | The mask of a repeated secret took a surname |
 | [replaced-answer-cannot-wait-for-missed](replaced-answer-cannot-wait-for-missed.md) | `wait_for_missed` raised AttributeError for a result of `dataclasses.replace` |
 | [replaced-replica-without-archives-reports-ready](replaced-replica-without-archives-reports-ready.md) | A replacement replica without archives reported nothing |
+| [reply-after-a-remark-is-misread](reply-after-a-remark-is-misread.md) | After a remark, a secret was quoted and an account was withheld |
 | [reply-after-rejection-masked-as-secret](reply-after-rejection-masked-as-secret.md) | The reply to a new request was masked after a rejected secret |
 | [reply-to-a-secrets-prompt-is-quoted](reply-to-a-secrets-prompt-is-quoted.md) | A secret was quoted after a withheld prompt, or in the clause after its label |
 | [reported-accusation-sends-victims-name](reported-accusation-sends-victims-name.md) | A victim's name was sent as an accused customer's |
@@ -599,6 +606,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [retraction-removes-distinct-rows](retraction-removes-distinct-rows.md) | A retraction, or the first boot after an upgrade, removed other customers' rows |
 | [retraction-removes-rows-with-its-stock-sentence](retraction-removes-rows-with-its-stock-sentence.md) | A retraction, and the upgrade, removed other customers' rows with the retracted record's sentence |
 | [retraction-stalls-open-pipe](retraction-stalls-open-pipe.md) | One retracted row stopped every open pipe of rows without a key |
+| [retractions-stall-snapshot](retractions-stall-snapshot.md) | A job of retractions kept a snapshot from committing, and blocked every other import |
 | [reversed-two-item-reply-unmasks-secret](reversed-two-item-reply-unmasks-secret.md) | A secret that came first in a two-item reply was quoted |
 | [revocation-ignored-after-clock-skew](revocation-ignored-after-clock-skew.md) | A revocation had no effect on a profile from a faster clock |
 | [revocation-work-is-undercharged](revocation-work-is-undercharged.md) | A silo's revocation frames could exceed its share of an aggregator's time |
@@ -823,6 +831,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [validity-date-becomes-filter](validity-date-becomes-filter.md) | A document's validity became a filter |
 | [value-in-turn-prefix-not-masked](value-in-turn-prefix-not-masked.md) | A value in a turn's prefix was quoted |
 | [value-joined-to-another-field](value-joined-to-another-field.md) | A value that touched another field missed its holder |
+| [value-of-another-label-is-masked-beside-a-password](value-of-another-label-is-masked-beside-a-password.md) | The value of another label was masked beside a password |
 | [vanished-disk-leaves-standby-without-logs](vanished-disk-leaves-standby-without-logs.md) | A process whose disk had vanished declared a standby without its last releases in sync |
 | [variants-of-fixed-answers](variants-of-fixed-answers.md) | Variants of fixed bugs still gave wrong answers |
 | [verb-list-decides-a-secrets-recipient](verb-list-decides-a-secrets-recipient.md) | A list of verbs confirmed a secret, and lost a recipient |
