@@ -190,6 +190,15 @@ def test_row_that_release_0_5_0_stored_gives_no_role_to_another_party(extras):
     assert list_roles([document], [create_query(OWN_ACCOUNT)]) == [None]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It stored no empty cell's label")
+def test_row_of_release_0_5_0_whose_own_party_is_empty_gives_no_role_to_a_customer():
+    """Its table had the columns `Suspect Name` and `Customer Account`."""
+    document = Document(
+        "1", NOTE, fields=(Field("Customer Account", "4471902238"),), role="suspect"
+    )
+    assert list_roles([document], [create_query(OWN_ACCOUNT)]) == [None]
+
+
 @pytest.mark.parametrize("headings", [*permutations(["Name", "Account", "Payee Account"])])
 def test_table_without_a_text_column_gives_the_role_to_one_of_its_parties(tmp_path, headings):
     values = {"Name": "Bo Okonjo", "Account": "4471902238", "Payee Account": "5501288170"}

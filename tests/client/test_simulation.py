@@ -1,3 +1,6 @@
+from collections import Counter
+from random import Random
+
 import pytest
 
 from fedanswer.enclave.aggregator import admission
@@ -123,3 +126,19 @@ def test_backlog_that_faults_cause_extends_no_deadline():
 )
 def test_faults_that_coincide_cause_no_wrong_refusal(scenario, seed):
     assert find_violations(scenario, seed) == []
+
+
+def count_results_of_overload(slowdown):
+    """The silos' capacity falls by the factor `slowdown`, in the middle of an overload."""
+    world = routing_nodes.World(Random(0), 3, loses_batches=False)
+    for index in range(12):
+        client = routing_nodes.Client(world, f"bank-{index}")
+        client.ask_questions("heavy", 3 * routing_nodes.CAPACITY / 12)
+    world.schedule_event(7, setattr, world, "capacity", routing_nodes.CAPACITY / slowdown)
+    world.run_until(routing_nodes.END_S + 3.1)
+    return Counter(question.result for question in world.questions)
+
+
+@pytest.mark.parametrize("slowdown", [2, pytest.param(4, marks=KNOWN_ISSUE)])
+def test_loss_of_cpu_time_in_an_overload_times_out_no_call(slowdown):
+    assert count_results_of_overload(slowdown).keys() == {"answered", "overloaded"}

@@ -218,6 +218,30 @@ def test_releases_and_threads_that_a_forced_takeover_lacks_return_with_the_old_p
     assert thread_id in list_threads(pair)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The ledger has no votes")
+def test_forced_takeover_knows_a_vote_of_the_lost_machine(pair, tmp_path):
+    def sign_proposal(index, top_k):
+        path, chain = tmp_path / f"proposal-{top_k}", pair.cluster.layout.policy_file
+        invoke_command("policy", "propose", path, chain=chain, top_k=top_k)
+        output = path.with_suffix(".signature")
+        invoke_command("policy", "sign", path, config=pair.config_files[index], output=output)
+
+    active = pair.wait_for_sync()
+    pair.cluster.stop_node(NODES[standby := 1 - active].name)
+    send_request(pair.cluster)  # Its release makes the standby stale.
+    sign_proposal(active, top_k=4)
+    pair.cluster.stop_node(NODES[active].name)
+    pair.start_process(standby)
+    wait_until(lambda: getattr(pair.get_status(standby), "is_stale", False))
+    invoke_command("silo", "switch-over", "--force", config=pair.config_files[standby])
+    try:
+        with expect_error("already_signed"):
+            sign_proposal(standby, top_k=5)
+    finally:
+        pair.start_process(active)
+        assert pair.wait_for_sync() == standby
+
+
 def test_link_carries_no_plaintext(network, active):
     assert len(network.pair_traffic) > 10_000
     for text in (b"got a wire", b"alder/alice", b"SQLite format"):
