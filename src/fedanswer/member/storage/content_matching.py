@@ -101,15 +101,17 @@ def get_content_id(document: Document) -> str:
     return document.id if is_derived else compute_content_id(document)
 
 
+def get_text_form(document: Document) -> Document:
+    """Return `document` with an ID that gives it only the keys of its whole text."""
+    is_message = document.identity in ("message_id", "path") or document.id.startswith("mail-")
+    return replace(document, id=_ANY_MAIL_ID if is_message else ANY_ROW_ID, column_spans=())
+
+
 def find_same_texts(
     documents: Sequence[Document], keys: KeyLookup, get_reference: ReferenceFunction
 ) -> Array:
     """Return whether `keys` have the words, time, title and fields of each of `documents`."""
-    forms: list[Document] = []
-    for item in documents:
-        is_message = item.identity in ("message_id", "path") or item.id.startswith("mail-")
-        form = replace(item, id=_ANY_MAIL_ID if is_message else ANY_ROW_ID, column_spans=())
-        forms += form, join_fields(form)
+    forms = [each for form in map(get_text_form, documents) for each in (form, join_fields(form))]
     content_keys = retraction_keys.compute_content_keys(forms, get_reference)
     indexes = retraction_keys.find_blocked_indexes(content_keys, keys, get_reference)
     return np.isin(np.arange(len(documents)), indexes // 2)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import compress, islice
+from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,6 +16,8 @@ from fedanswer.member.compat.retraction_keys import (
     compute_text_key,
     encode_item,
     find_compatible,
+    list_id_keys,
+    list_text_keys,
 )
 from fedanswer.member.compat.row_text import normalize_words
 from fedanswer.member.index.arrays import pack_references
@@ -24,6 +26,7 @@ from fedanswer.member.index.snapshot import Snapshot
 from fedanswer.member.storage.content_matching import (
     KeyTable,
     find_same_content,
+    get_text_form,
     join_fields,
     list_content_keys,
     select_row_ids,
@@ -45,7 +48,6 @@ from fedanswer.member.storage.store import DocumentStore
 
 _PREFIX_BITS = 20
 _KEY_DIGEST_MASK = 2 * KEY_DIGEST_FLAG - 1
-_SCAN_BATCH_SIZE = 2000
 _MAX_FIELD_COUNT = 8
 
 
@@ -127,8 +129,11 @@ def _list_matched_keys(copy: Document, get_reference: ReferenceFunction) -> list
     if copy.tombstone:
         keys = list_content_keys(copy, get_reference)
         return keys[:1] + (keys[-1:] if is_keyed(copy) else read_deleted_keys(copy)[1])
-    forms = (replace(item, fields=()) for item in (copy, join_fields(copy)))
-    return [key for item in forms for key in list_content_keys(item, get_reference)]
+    form = replace(get_text_form(copy), title=None, created_at=None)
+    keys = [
+        key for item in (form, join_fields(form)) for key in list_text_keys(item, get_reference)
+    ]
+    return keys + list_id_keys(copy, get_reference) if is_keyed(copy) else keys
 
 
 def _list_copy_keys(record: Document) -> list[int]:
@@ -183,14 +188,19 @@ def _scan_copies(
 ) -> Iterator[Document]:
     """A tombstone of release 0.5.0 has no copy keys, so every possible copy is compared with it."""
     tombstones = [d for d in records if d.tombstone and not _list_copy_keys(d)]
-    tombstones = [d for d in tombstones if list_content_keys(d, store.get_reference)]
+    get_reference = store.get_reference
+    prefixes = {
+        key[:WORDS_BYTES] for d in tombstones for key in list_content_keys(d, get_reference)
+    }
     skipped_flag = 0 if any(map(is_keyless, tombstones)) else KEY_DIGEST_FLAG
-    for index, view in enumerate(snapshot.views if tombstones else ()):
+    for index, view in enumerate(snapshot.views if prefixes else ()):
         rows = np.flatnonzero(view.is_live & (view.segment.alias_keys & skipped_flag == 0))
-        documents = store.read_documents(snapshot, index << 32 | rows)
-        while batch := list(islice(documents, max(_SCAN_BATCH_SIZE, len(tombstones)))):
-            store.check_mappings(snapshot)
-            yield from _select_copies(store, tombstones, batch)[0]
+        for item in store.read_documents(snapshot, index << 32 | rows):
+            if any(
+                key[:WORDS_BYTES] in prefixes for key in _list_matched_keys(item, get_reference)
+            ):
+                yield item
+    store.check_mappings(snapshot)
 
 
 def _select_copies(
