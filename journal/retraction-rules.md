@@ -25,9 +25,9 @@ A flag in each later ledger entry records the review, so it is repeated if 0.5.0
 
 | Option | Why |
 |---|---|
-| Compare every stored document at each retraction | 35 µs a document, or 12 minutes for 20M. It remains only for a file's tombstone of 0.5.0, which has no copy key, and reads only files. |
+| Compare every stored document at each retraction | 35 µs a document, or 12 minutes for 20M. It remains only for [a tombstone of 0.5.0](bugs/retraction-of-deleted-record-leaves-copies.md), which has no copy key. |
 | A new segment column | The alias key had 32 spare bits, and this release analyzes every document again anyway. Both halves can collide, so each match is compared. |
-| A copy key that includes the time and the fields | An absent one equals any other, so the key would miss copies. Rows with one stock sentence therefore share a key, and are all read. |
+| A copy key that includes the time and the fields | An absent one equals any other, so the key [would miss copies](bugs/retraction-misses-copy-with-other-columns.md). Rows with one stock sentence therefore share a key, and are all read. |
 | Retract the ID of every deleted record with the same text | A row would count as a vanished retraction, and ask for a confirmation. For paths it was built and undone: in 3 of 120 generated histories, another file took a former path and was lost. |
 | Tell apart two rows of 0.4.0 with one text by their position | A sorted export, or one from which the retracted row was removed, publishes the wrong customer |
 | Let every file of `default` concern every snapshot, as its rows do | A first snapshot of unrelated files would need a confirmation. The directory, or the takeover of a file, is the evidence. |

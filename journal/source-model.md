@@ -21,6 +21,7 @@ The added sources are two directories, two mailboxes, a table without a key and 
 - It found three bugs: [an edit that passed](bugs/retracted-row-hides-vanished-sibling.md), [a needless confirmation](bugs/retracted-file-delays-rows-of-another-source.md) and [a wrong count](bugs/restricted-copy-counted-as-unchanged.md).
 - Seed 178 showed [a fourth](bugs/refused-export-counts-as-a-state.md).
 - It missed [that a retraction removed other customers' rows](possible-copies.md), because every text belonged to one record. `stock_rows.py` now shares texts, and four more mutations fail.
+- It missed [the copies of a deleted record](bugs/retraction-of-deleted-record-leaves-copies.md), and those with other columns. `copy_forms.py` now has both, in any order, with two more mutations.
 - It fails with each of 32 mutations, at least one for each rule. Two more passed 16 histories: an import without `find_retracted_content`, and a resolver without `_is_confirmed_foreign`. Other checks overlap both.
 - A history of 45 pairs of steps takes 4 to 5 s on a busy machine, and one of 40 on a cluster about 4 minutes.
 

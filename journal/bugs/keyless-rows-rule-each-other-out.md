@@ -8,6 +8,6 @@
 
 **Fix:** A qualifier on which such rows disagree is not searched, and the latest inferred date is kept. The result does not depend on the order, so a recovery reproduces it. New IDs lost: they would undo retractions.
 
-**Cost:** A corrected birth date in a keyless table is not compared, as in 0.5.0. A date filter that admits only an earlier row's date misses the record.
+**Cost:** A corrected birth date in a keyless table is not compared [until a snapshot](snapshot-erases-corrected-birth-date.md). A date filter that admits only an earlier row's date misses the record.
 
 **Test:** `tests/ingest/test_searched_columns.py`

@@ -77,3 +77,19 @@ def test_retraction_of_a_key_reads_no_other_key_with_its_text(machine, import_fi
         machine.retract_documents(["7"])
     assert {item.id for call in spy.call_args_list for item in call.args[2]} == {"007"}
     assert len(machine.read_texts()) == 19
+
+
+RECURRING_ID_GAP = pytest.mark.xfail(strict=True, reason="Its copy key is that of its Message-ID")
+
+
+@pytest.mark.parametrize("text", [TEXT, pytest.param(TEXT.upper(), marks=RECURRING_ID_GAP)])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_retraction_reaches_a_copy_whose_message_id_recurred(machine, tmp_path, text, is_deleted):
+    (directory := tmp_path / "inbox").mkdir()
+    for index, (number, body) in enumerate([(7, "The branch opened."), (7, text), (8, TEXT)]):
+        message = f"Subject: Wire\nMessage-ID: <{number}@b.example>\n\n{body}\n"
+        (directory / f"{index}.eml").write_text(message)
+    machine.import_path(directory, source="inbox", mode="snapshot")
+    machine.delete_documents(["8@b.example"] * is_deleted)
+    machine.retract_documents(["8@b.example"])
+    assert list(machine.read_texts()) == ["7@b.example"]

@@ -33,6 +33,7 @@ from fedanswer.member.storage.content_matching import (
 )
 from fedanswer.member.storage.distinct_rows import Match, classify_matches, has_party
 from fedanswer.member.storage.identity_keys import (
+    compute_content_alias,
     compute_copy_key,
     compute_id_alias,
     compute_key_digest,
@@ -47,7 +48,7 @@ from fedanswer.member.storage.identity_keys import (
 from fedanswer.member.storage.store import DocumentStore
 
 _PREFIX_BITS = 20
-_KEY_DIGEST_MASK = 2 * KEY_DIGEST_FLAG - 1
+_ALIAS_FLAG = 2 * KEY_DIGEST_FLAG  # A lookup key with neither flag is a copy key.
 _MAX_FIELD_COUNT = 8
 
 
@@ -141,6 +142,8 @@ def _list_copy_keys(record: Document) -> list[int]:
     if record.tombstone:
         return read_deleted_keys(record)[0]
     keys = [get_copy_key(record)]
+    if record.identity in ("path", "message_id"):  # It finds a message whose Message-ID recurred.
+        keys.append(_ALIAS_FLAG | compute_content_alias(record))
     forms = [record] * bool(record.provenance.message_id)
     if record.fields:
         forms.append(join_fields(record))
@@ -175,9 +178,10 @@ def _read_by_keys(store: DocumentStore, snapshot: Snapshot, keys: set[int]) -> l
         column = view.segment.alias_keys
         rows = np.flatnonzero(has_prefix.take(column.view("<u4") >> 32 - _PREFIX_BITS))
         alias_keys = column[rows // 2]
-        halves = np.where(rows % 2, alias_keys >> 32, alias_keys & _KEY_DIGEST_MASK)
-        is_used = (rows % 2 | (halves >= KEY_DIGEST_FLAG)) > 0
-        rows = np.unique(rows[is_used & np.isin(halves, values)] // 2)
+        flags = np.where(alias_keys & KEY_DIGEST_FLAG, KEY_DIGEST_FLAG, _ALIAS_FLAG)
+        low_keys = alias_keys.astype(np.uint32) | flags.astype(np.uint64)
+        is_found = np.isin(np.where(rows % 2, alias_keys >> 32, low_keys), values)
+        rows = np.unique(rows[is_found] // 2)
         documents += store.read_documents(snapshot, index << 32 | rows[view.is_live[rows]])
     store.check_mappings(snapshot)
     return documents
