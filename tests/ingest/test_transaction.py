@@ -172,6 +172,25 @@ def test_feed_that_keeps_changing_its_records_waits_for_the_commit(machine, monk
     assert set(machine.read_texts().values()) == {"New.", f"Feed {len(imports) - 1}."}
 
 
+@pytest.mark.parametrize("method_name", ["_stage_changes", "_resolve_conflicts"])
+@pytest.mark.parametrize(("version", "is_kept"), [(b"L4", False), (b"L6", True), (b"N1", True)])
+def test_absent_key_that_a_feed_inserts_meanwhile(
+    machine, monkeypatch, method_name, version, is_kept
+):
+    def insert_row():
+        if not next(numbers):
+            feeder.import_documents("b", [create_row("N1", version, "Reopened.")], **FEED)
+
+    machine.import_documents("a", [create_row("N0", b"L1"), create_row("N1", b"L1")], **SNAPSHOT)
+    numbers, feeder = count(), Machine(None, None)
+    feeder.imports, feeder.record_imports = machine.imports, lambda: None
+    call_before(monkeypatch, Transaction, method_name, insert_row)
+    counts = machine.import_documents("a", [create_row("N0", b"L5", "New.")], **SNAPSHOT)
+    assert machine.read_texts() == {"N0": "New."} | ({"N1": "Reopened."} if is_kept else {})
+    assert (counts.deleted_count, counts.superseded_count) == (not is_kept, is_kept)
+    check_ledger(machine)
+
+
 def test_job_that_keeps_retracting_its_records_waits_for_the_commit(machine, monkeypatch):
     def send_retraction():
         command = Retract([f"N{len(requests)}"])

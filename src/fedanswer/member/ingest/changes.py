@@ -76,6 +76,7 @@ class Rules(NamedTuple):
     has_merged_rows: bool = False  # Each row has the values of all with its ID (`MergedRows`).
     table_names: frozenset[str] = frozenset()  # Those whose events have had the source's texts.
     is_withheld: Callable[[str], bool] = frozenset[str]().__contains__
+    is_reinserted: Callable[[Document], bool] = lambda record: False  # Since a snapshot lacked it.
 
     def is_foreign(self, source: str) -> bool:
         """Any source may take over the documents of the default one and of earlier releases."""
@@ -278,6 +279,8 @@ def apply_change(
         return Outcome.MARKED, _restrict_record(stored, change, rules)
     if stored and compare_versions(change, stored) == -1:
         return _apply_older_change(stored, change)
+    if stored and change.tombstone == "absence" and rules.is_reinserted(stored):
+        return Outcome.SUPERSEDED, stored
     if change.tombstone:
         return _delete_record(stored, change, rules)
     if rejection := _find_rejection(stored, row, rules):

@@ -6,6 +6,7 @@ import time
 from array import array
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack, closing
+from functools import partial
 from itertools import chain, compress
 from operator import attrgetter
 from typing import NoReturn, Self
@@ -376,7 +377,10 @@ class ImportSession:
     def _apply_changes(self, indexes: Iterable[int], absent_keys: Array) -> None:
         """Commit the spool's changes at `indexes`, and delete the documents of `absent_keys`."""
         writer, store = self._writer, self._tracker.collection.store
-        absent_ids = [item.id for item in store.read_by_keys(absent_keys) if not item.tombstone]
+        absent_ids = {d.id: d.version for d in store.read_by_keys(absent_keys) if not d.tombstone}
+        writer.rules = writer.rules._replace(
+            is_reinserted=partial(self._order.is_reinserted, absent_ids)
+        )
         deletions = chain.from_iterable(split_deletions(absent_ids))
         indexes = chain(indexes, array("q", map(self._spool.add_change, deletions)))
         if self._is_guarded:

@@ -1,6 +1,6 @@
 """How a snapshot's versions relate to those of its source's feed and earlier snapshots."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import compress
 from operator import attrgetter
 
@@ -58,6 +58,12 @@ class SnapshotOrder:
         """
         kinds = {each[:1] for each in self.own_versions} - {COUNTER_VERSION}
         return record.provenance.is_from_feed and record.version[:1] not in kinds
+
+    def is_reinserted(self, absent_versions: Mapping[str, bytes], record: Document) -> bool:
+        """Return whether a feed has written `record` since it had one of `absent_versions`."""
+        if record.tombstone or absent_versions.get(record.id, record.version) == record.version:
+            return False
+        return self.is_newer(record) or self.is_unordered(record)
 
     def precedes_versions(self, versions: Iterable[bytes]) -> bool:
         """Return whether one of `versions` is later than every row of this import."""
