@@ -269,7 +269,14 @@ Six were checked, with no wrong answer and no refusal: with the rule 99.32 and 1
 
 So two leaves were stopped for 44 of every 50 ms, for 9 s each: one in a burst, and one in a burst while the restarted leaves were joining. These loads have 46 s at 1,000 queries/s.
 
-RESULTS
+| Load | The rule | Batches that lacked a stopped leaf's silos | p50; p99, ms | Refused | Right and complete within 3 s |
+|---|---|---|---|---|---|
+| 9 | With | 0 | 295; 525 | 0 | 100% |
+| 10 | Without | 329 | 306; 1,424 | 1 | 89.8% |
+| 11 | With | 0 | 298; 553 | 0 | 99.94% |
+| 12 | Without | 517 | 320; 562 | 0 | 65.8%, mostly for the next reason |
+
+None had a wrong answer. That is two loads of each, and the final rule never ran on contended hosts beside the old one.
 
 **The last load showed another limit.** The four running stores were 96% busy from the provider's return to the load's end, and about 25 silos at a time waited for a reservation beyond their deadline. The last silo was back after over 20 s.
 The stores had reached 85 to 96% for one interval of 5 s in the earlier loads too. By then they held 45 GB each, and the returning store needed 39 s to check its log. No profile shows what the others did.

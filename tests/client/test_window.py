@@ -52,6 +52,13 @@ def test_backlog_that_builds_up_over_a_second_waits(harness, name_count, earlier
     assert (harness.answer_all(15), harness.refused) == (1000, [])
 
 
+def test_backlog_waits_although_answers_precede_a_late_tick(harness):
+    harness.add_calls(2000)
+    harness.now_s += 1.5
+    harness.answer_attempts(20)
+    assert (harness.answer_all(15), harness.refused) == (1980, [])
+
+
 @pytest.mark.parametrize("answers_per_tick", [20, 75])
 def test_fixed_set_of_callers_is_never_refused(harness, answers_per_tick):
     harness.add_calls(3000)

@@ -178,6 +178,7 @@ class CallWindow(Generic[E]):
 
     def can_wait(self, entry: E, now_s: float) -> bool:
         """Whether `entry` may outlast its deadline: it is bulk, or in a backlog that drains."""
+        self._measure_backlogs(now_s)  # A busy event loop can run the tick a second late.
         stall_s = now_s - max(self.answered_at_s, entry.called_at_s)
         if entry.is_bulk:
             is_served = now_s < self.served_at_s + DEADLINE_S
