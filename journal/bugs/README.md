@@ -127,11 +127,13 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [date-column-ignored-by-filter](date-column-ignored-by-filter.md) | A date filter missed the rows of a table with `Alert Date` |
 | [date-phrase-read-as-other-range](date-phrase-read-as-other-range.md) | A date phrase was read as another range |
 | [date-uncovers-a-condition](date-uncovers-a-condition.md) | A date or a telephone after a condition uncovered it |
+| [dated-archive-keeps-earlier-file](dated-archive-keeps-earlier-file.md) | A dated archive left the earlier copy of a marked or edited file searchable |
 | [debezium-read-outranks-later-change](debezium-read-outranks-later-change.md) | Debezium's initial read of a table outranked later changes |
 | [debezium-values-stay-encoded](debezium-values-stay-encoded.md) | Debezium's decimals, dates and tombstones were misread or rejected |
 | [decayed-index-column](decayed-index-column.md) | A decayed index column can change answers (replaced) |
 | [deceived-customers-source-account-is-sent](deceived-customers-source-account-is-sent.md) | A deceived customer's source account was sent |
 | [deception-cue-sends-relatives-values](deception-cue-sends-relatives-values.md) | A relative's values were sent as the offender's |
+| [declared-flag-disables-envelope](declared-flag-disables-envelope.md) | A declared flag disabled a connector's deletions |
 | [decorated-marking-column-ignored](decorated-marking-column-ignored.md) | A marking column with a prefix or suffix marked nothing |
 | [delayed-request-charged-twice](delayed-request-charged-twice.md) | A request that a partition delayed was charged again |
 | [deleted-controls-file-lifts-veto](deleted-controls-file-lifts-veto.md) | A deleted controls file lifted a pause and a veto |
@@ -168,6 +170,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [editor-turns-account-into-required-lookup](editor-turns-account-into-required-lookup.md) | The editor made every 16-digit account a charged lookup |
 | [editor-value-searched-literally-gives-all-clear](editor-value-searched-literally-gives-all-clear.md) | A value typed in the console's editor gave a false all-clear |
 | [either-question-becomes-conjunction](either-question-becomes-conjunction.md) | A question for either subject needed both |
+| [empty-archive-deletes-records](empty-archive-deletes-records.md) | An empty archive passed for a complete snapshot |
 | [empty-file-deletes-records](empty-file-deletes-records.md) | An empty file passed for a complete snapshot |
 | [empty-table-heads-following-form](empty-table-heads-following-form.md) | An empty table's header labelled a form |
 | [encoding-option-undoes-retraction](encoding-option-undoes-retraction.md) | `--encoding` spoiled the first column of a Unicode file |
@@ -186,6 +189,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [export-log-omits-recipients-after-lost-key](export-log-omits-recipients-after-lost-key.md) | After a lost ledger, an incomplete report exited with 0 |
 | [export-log-omits-standby-releases](export-log-omits-standby-releases.md) | `export-log` on a former primary omitted the standby's releases |
 | [export-log-on-stopped-standby-omits-releases](export-log-on-stopped-standby-omits-releases.md) | `export-log` on a prepared standby omitted releases |
+| [export-restores-retracted-decimal-key](export-restores-retracted-decimal-key.md) | An export restored a record that was retracted under its key in base64 |
 | [export-with-new-name-keeps-replaced-row](export-with-new-name-keeps-replaced-row.md) | An export without a key kept a replaced row if its file had a new name |
 | [failed-cluster-up-stops-running-cluster](failed-cluster-up-stops-running-cluster.md) | A mistyped archive stopped a running cluster |
 | [failed-first-import-makes-silo-ready](failed-first-import-makes-silo-ready.md) | A failed first import made a new silo ready |
@@ -285,6 +289,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [large-summary-breaks-audit](large-summary-breaks-audit.md) | A summary of over 256 answers broke a member's audit |
 | [late-change-replaces-read](late-change-replaces-read.md) | Debezium's older changes replaced a newer read of their table |
 | [late-reply-hides-share](late-reply-hides-share.md) | A late reply emptied the share dialog's list |
+| [late-tick-sheds-backlog](late-tick-sheds-backlog.md) | A client refused some calls of a burst if its tick was late |
 | [latency-rise-refuses-waiting-calls](latency-rise-refuses-waiting-calls.md) | A longer round trip failed calls that waited for all silos |
 | [later-pause-loses-to-clock-skew](later-pause-loses-to-clock-skew.md) | A later pause lost to an earlier resume |
 | [later-unrelated-change-sends-victims-contact](later-unrelated-change-sends-victims-contact.md) | An unrelated change sent a victim's telephone |
@@ -306,6 +311,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [live-roots-refusal-becomes-search](live-roots-refusal-becomes-search.md) | A live root's refusal of a second answer made the client search again |
 | [load-hides-its-error](load-hides-its-error.md) | A standby test reported a timeout instead of its load's error |
 | [local-pair-shares-trust-directory](local-pair-shares-trust-directory.md) | A local cluster's pair shared its keys and trust directory |
+| [log-time-dates-record](log-time-dates-record.md) | A feed's log time dated its records |
 | [lone-name-after-password-with-is-lost](lone-name-after-password-with-is-lost.md) | A lone name after "password with" was lost |
 | [long-account-has-a-notice-in-every-screening](long-account-has-a-notice-in-every-screening.md) | A screening reported every long account as not searched, and free lookups read a spaced number by groups |
 | [long-command-reorders-earlier-files](long-command-reorders-earlier-files.md) | A long command reordered the files beside it |
@@ -536,6 +542,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [regrouped-account-is-missed](regrouped-account-is-missed.md) | An unlabelled account that a record divided differently was missed without a notice |
 | [reimport-of-moved-file-keeps-old-copy](reimport-of-moved-file-keeps-old-copy.md) | A misread file that had moved was stored twice |
 | [rejected-webhook-event-blocks-others](rejected-webhook-event-blocks-others.md) | One rejected webhook event blocked all later ones |
+| [remembered-option-drops-sdk-field](remembered-option-drops-sdk-field.md) | A remembered option dropped a program's explicit field |
 | [removed-file-loses-its-correction](removed-file-loses-its-correction.md) | A repeated directory reverts the correction of a file that has left it (partly open) |
 | [removed-member-cannot-write-join-request](removed-member-cannot-write-join-request.md) | A removed member that had rotated its keys could not ask to return |
 | [removed-member-fails-export-and-corpus](removed-member-fails-export-and-corpus.md) | A removed member failed `cluster up --corpus` and `export-log` |
@@ -600,8 +607,10 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [retraction-list-title-reads-as-flag-column](retraction-list-title-reads-as-flag-column.md) | A retraction list's title was read as a column of flags |
 | [retraction-misses-alias-on-other-machine](retraction-misses-alias-on-other-machine.md) | A failover undid the retraction of an upgraded file |
 | [retraction-misses-concurrent-correction](retraction-misses-concurrent-correction.md) | A retraction missed copies of a concurrent correction |
+| [retraction-misses-copy-with-other-columns](retraction-misses-copy-with-other-columns.md) | A retraction missed a stored copy that had other columns |
 | [retraction-misses-stored-copies](retraction-misses-stored-copies.md) | A retraction left stored copies of its record |
 | [retraction-of-absent-row-blocks-its-label](retraction-of-absent-row-blocks-its-label.md) | Open: retracting an absent row blocks its label |
+| [retraction-of-deleted-record-leaves-copies](retraction-of-deleted-record-leaves-copies.md) | Retracting a deleted record left its stored copies searchable |
 | [retraction-of-merged-id-misses-messages](retraction-of-merged-id-misses-messages.md) | Retracting merged messages' ID left all but the first |
 | [retraction-removes-distinct-rows](retraction-removes-distinct-rows.md) | A retraction, or the first boot after an upgrade, removed other customers' rows |
 | [retraction-removes-rows-with-its-stock-sentence](retraction-removes-rows-with-its-stock-sentence.md) | A retraction, and the upgrade, removed other customers' rows with the retracted record's sentence |
@@ -624,6 +633,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [row-reinserted-in-one-commit-is-lost](row-reinserted-in-one-commit-is-lost.md) | A row that one commit deleted and inserted again was lost |
 | [row-replaces-earlier-row-of-other-file](row-replaces-earlier-row-of-other-file.md) | A row replaced an earlier release's row of another file |
 | [row-returns-without-equal-column](row-returns-without-equal-column.md) | A retracted row returned without one of two text columns |
+| [row-version-outranks-binlog](row-version-outranks-binlog.md) | A row's counter or time outranked MySQL's binlog position |
 | [row-without-its-marking-column-lifts-restriction](row-without-its-marking-column-lifts-restriction.md) | A row that did not show a marking lifted it |
 | [row-without-version-overrides-stored-version](row-without-version-overrides-stored-version.md) | A row without a readable version counted as the newest |
 | [rows-with-one-id-keep-latest-date](rows-with-one-id-keep-latest-date.md) | Rows that differed only in a date column kept the latest date |
@@ -700,7 +710,9 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [small-command-and-api-errors](small-command-and-api-errors.md) | Small errors of the commands and the API |
 | [small-pdf-text-loses-letters](small-pdf-text-loses-letters.md) | Small PDF text lost letters |
 | [snapshot-deletes-newer-feed-record](snapshot-deletes-newer-feed-record.md) | A snapshot deleted a record that the feed had added after the export |
+| [snapshot-deletes-reinserted-key](snapshot-deletes-reinserted-key.md) | A snapshot deleted a key that a feed inserted during its analysis |
 | [snapshot-deletes-unordered-feed-record](snapshot-deletes-unordered-feed-record.md) | A snapshot deleted a feed's newer record if their versions had no common order |
+| [snapshot-erases-corrected-birth-date](snapshot-erases-corrected-birth-date.md) | A snapshot erased the corrected birth date of a row without a key |
 | [snapshot-replaces-mode-of-job](snapshot-replaces-mode-of-job.md) | One snapshot made a daily job of changes delete its source |
 | [sorted-answer-gives-invalid-receipt](sorted-answer-gives-invalid-receipt.md) | A sorted answer gave an invalid receipt |
 | [spare-yields-to-removed-platform](spare-yields-to-removed-platform.md) | A restarted spare yielded to a machine whose platform was removed |
@@ -774,6 +786,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [transcript-reply-secret-not-masked](transcript-reply-secret-not-masked.md) | A transcript with timestamps quoted its secrets |
 | [transcript-table-reply-not-masked](transcript-table-reply-not-masked.md) | A transcript in a table quoted its replies |
 | [transcript-without-job-name-rejected](transcript-without-job-name-rejected.md) | A Transcribe result without a job name was rejected |
+| [trigger-fails-after-added-column](trigger-fails-after-added-column.md) | The manual's trigger failed every write after an ADD COLUMN |
 | [truncated-card-misses-identical-record](truncated-card-misses-identical-record.md) | A truncated card missed the identical record |
 | [truncated-card-question-finds-nothing](truncated-card-question-finds-nothing.md) | A truncated card found nothing |
 | [truncated-retraction-file-crashes-silo](truncated-retraction-file-crashes-silo.md) | A truncated retraction file killed the silo |
