@@ -35,6 +35,7 @@ from fedanswer.common.protocol.marking_causes import (
     list_causes,
 )
 from fedanswer.common.protocol.sources import DEFAULT_SOURCE, SourceMode
+from fedanswer.member.compat.earlier_reading import is_earlier_reading
 
 NO_TEXT = "-"
 UNMARKED, SAR, RESTRICTED = range(3)
@@ -74,6 +75,7 @@ class Rules(NamedTuple):
     is_old_snapshot: bool = False  # It precedes versions that a recovery waits for.
     confirms_feed: bool = False  # It is a snapshot of a source that has had other imports too.
     has_merged_rows: bool = False  # Each row has the values of all with its ID (`MergedRows`).
+    rereads_rows: bool = False  # It repeats rows whose qualifiers release 0.5.0 ignored.
     table_names: frozenset[str] = frozenset()  # Those whose events have had the source's texts.
     is_withheld: Callable[[str], bool] = frozenset[str]().__contains__
     is_reinserted: Callable[[Document], bool] = lambda record: False  # Since a snapshot lacked it.
@@ -457,7 +459,9 @@ def _repeats_event(stored: Document, row: Document) -> bool:
 
 def _get_comparable_row(stored: Document, row: Document) -> Document:
     """Return `row` without the differences from `stored` that a later reader causes."""
-    row = replace(row, text=stored.text) if row.keeps_text else row
+    is_file = row.identity in ("path", "message_id")
+    if row.keeps_text or (is_file and is_earlier_reading(stored.text, row.text)):
+        row = replace(row, text=stored.text)
     row = row if has_qualifiers(stored) else remove_qualifiers(row)
     return replace(row, party_labels=stored.party_labels)
 

@@ -31,6 +31,7 @@ from fedanswer.member.ingest.changes import (
 )
 from fedanswer.member.ingest.possible_copies import PossibleCopies
 from fedanswer.member.ingest.recovery import Candidates, Recovery
+from fedanswer.member.ingest.rereading import list_rereadings
 from fedanswer.member.ingest.resolution import Resolver
 from fedanswer.member.ingest.version_plan import describe_records
 from fedanswer.member.storage.building import compute_digests, compute_document_digests
@@ -274,6 +275,7 @@ class _Planner:
         is_written &= np.array([item.result != item.stored for item in changed], np.bool_)
         digests[~is_written] = stored_digests[~is_written]
         written_ids = [item.id for item in compress(results, is_written.tolist())]
+        pairs = ((item.stored, item.result) for item in changed)
         write = WritePlan(
             list(compress(encoded, is_written.tolist())),
             references[is_written],
@@ -281,6 +283,7 @@ class _Planner:
             np.concatenate([self._stored_digests, stored_digests]),
             self._retraction_version,
             lambda: np.fromiter(map(find_blocked_ids().__contains__, written_ids), np.bool_),
+            list_rereadings(store.builder, pairs) if self._rules.rereads_rows else (),
         )
         change_keys = get_prefixes(self._references)
         if len(unchanged := np.flatnonzero(~is_changed)) > 1:

@@ -94,6 +94,9 @@ class ImportSession:
         snapshot_token = secrets.token_bytes(TOKEN_BYTES) * (self._mode == "snapshot")
         confirms_feed = self._mode == "snapshot" and bool(state.feed_versions)
         rules = Rules(source, self._mode, keeps_legacy_markings, confirms_feed=confirms_feed)
+        earlier_s = state.get_earlier_release_at_s()
+        is_repeated = self._mode == "snapshot" or (command.exported_at_s or math.inf) <= earlier_s
+        rules = rules._replace(rereads_rows=bool(earlier_s) and is_repeated)
         self._writer = ImportWriter(
             tracker,
             rules._replace(table_names=frozenset(state.table_names)),
@@ -565,7 +568,8 @@ class ImportSession:
         is_resolved = is_confirmed or self._is_append or not self._keyless.count_vanished_rows()
         is_current = withheld_count or is_resolved or self._mode == "snapshot"
         changes = {"withheld_count": withheld_count} if is_current else {}
-        self._record_update(**changes)
+        times = {"earlier_release_at_s": 0.0} if self._mode == "snapshot" else {}
+        self._record_update(**changes, **times)
 
     def _record_update(self, **changes: float) -> None:
         """An input without a time is as old as its import. No later export precedes the loss."""

@@ -29,6 +29,11 @@ class SourceState(msgspec.Struct, frozen=True, omit_defaults=True):
     table_names: tuple[str, ...] = ()  # Of the change events that have had a text.
     # No job relies on its mode: each import since `snapshot` or `mode_required` has named one.
     is_mode_replaceable: bool = False
+    # Its last import by release 0.5.0, or 0 after a snapshot. None is `updated_at_s`.
+    earlier_release_at_s: float | None = None
+
+    def get_earlier_release_at_s(self) -> float:
+        return self.updated_at_s if self.earlier_release_at_s is None else self.earlier_release_at_s
 
     @property
     def due_at_s(self) -> float:
@@ -78,7 +83,9 @@ class SourceRegistry:
 
     def update_state(self, source: str, **changes: Any) -> None:
         with self._lock:
-            state = replace(self._states.get(source, SourceState()), **changes)
+            state = self._states.get(source, SourceState())
+            changes.setdefault("earlier_release_at_s", state.get_earlier_release_at_s())
+            state = replace(state, **changes)
             if state != self._states.get(source):
                 self._set_state(source, state)
                 self._append_value((source, _STATE_NAME), encode_message(state))

@@ -4,6 +4,7 @@ Each batch is planned after the earlier ones, and its segments wait on the disk.
 memory. If another write changes a record meanwhile, that record's changes alone are planned again.
 """
 
+from array import array
 from collections.abc import Iterable
 from functools import partial
 from itertools import compress
@@ -146,6 +147,7 @@ class _Transaction:
         self._writer, self._spool, self._staging = writer, spool, staging
         self._tracker, self._store = writer.tracker, writer.tracker.collection.store
         self._batches: list[_Batch] = []
+        self._rereadings = array("Q")
         self._conflicts = np.empty(0, np.uint64)  # The keys that must be planned again.
         self._checked_snapshot = ref(self._store.snapshot)  # It must not keep merged files open.
         self._checked_version = self._store.retraction_version
@@ -193,6 +195,7 @@ class _Transaction:
         if ((locations != ABSENT) & (digests != write.read_digests)).any():
             return False
         self._staging.take_segments(segments)
+        self._rereadings.extend(write.rereadings)
         watch = RetractionWatch(store, self._writer.rules, write.retraction_version)
         self._batches.append(_Batch(self._spool, indexes, plan, locations == ABSENT, watch))
         return True
@@ -262,5 +265,7 @@ class _Transaction:
     def _write_documents(self, is_selected: Array, token: bytes | None) -> Array | None:
         """A recovery selects every version of a snapshot, and a blocked one is a conflict."""
         views = self._staging.staged.views
-        is_committed = self._store.commit_views(views, lambda: not self._find_conflicts(), token)
+        is_committed = self._store.commit_views(
+            views, lambda: not self._find_conflicts(), token, self._rereadings
+        )
         return np.zeros_like(is_selected) if is_committed else None

@@ -159,12 +159,7 @@ class SegmentBuilder:
         parts, mentions, digests = [], [], compute_digests(encoded)
         for group in split_by_size(encoded, _ANALYSIS_BYTES):
             documents = [_decode_document(item) for item in group]
-            days = [_list_days(item) if self._is_indexed(item) else [] for item in documents]
-            included = np.repeat(np.arange(len(documents)), list(map(len, days)))
-            batch = analyze_documents([documents[index] for index in included.tolist()], self.rules)
-            vocabulary, passages = _convert_batch(
-                batch, included, np.fromiter(chain(*days), np.int64)
-            )
+            included, batch, vocabulary, passages = self._analyze_group(documents)
             disclosed_digests += self._list_disclosed_digests(documents, batch, passages)
             record_sizes += _write_records(writer, group, batch, passages)
             passages.documents[:] += len(types)
@@ -195,6 +190,20 @@ class SegmentBuilder:
             "record_offsets": compute_offsets(record_sizes),
         }
         return self._write_columns(columns | writer.finish_columns())
+
+    def compute_disclosed_digests(self, documents: Sequence[Document]) -> list[int]:
+        _, batch, _, passages = self._analyze_group(documents)
+        return list(self._list_disclosed_digests(documents, batch, passages))
+
+    def _analyze_group(
+        self, documents: Sequence[Document]
+    ) -> tuple[Array, AnalyzedBatch, Array, Passages]:
+        """The first result has the index in `documents` of each document of the batch."""
+        days = [_list_days(item) if self._is_indexed(item) else [] for item in documents]
+        included = np.repeat(np.arange(len(documents)), list(map(len, days)))
+        batch = analyze_documents([documents[index] for index in included.tolist()], self.rules)
+        day_array = np.fromiter(chain(*days), np.int64)
+        return included, batch, *_convert_batch(batch, included, day_array)
 
     def _list_disclosed_digests(
         self, documents: Sequence[Document], batch: AnalyzedBatch, passages: Passages

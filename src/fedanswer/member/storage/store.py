@@ -69,6 +69,7 @@ class WritePlan(NamedTuple):
 
     It holds while `read_references` have `read_digests`, with NO_VERSION for an absent document.
     `find_blocked` returns which documents a retraction after `retraction_version` has blocked.
+    Each of `rereadings` is the XOR of the digests of two versions that are one unedited row.
     """
 
     encoded: list[bytes]
@@ -77,6 +78,7 @@ class WritePlan(NamedTuple):
     read_digests: Array
     retraction_version: int
     find_blocked: Callable[[], Array]
+    rereadings: Sequence[int] = ()
 
 
 class Versions(NamedTuple):
@@ -249,11 +251,16 @@ class DocumentStore:
                 is_stale &= ~self.retractions.find_blocked(plan.read_references)
             if is_stale.any():
                 return None
-            self._add_segments(segments, plan.references, is_selected & ~is_blocked, token)
+            is_written = is_selected & ~is_blocked
+            self._add_segments(segments, plan.references, is_written, token, plan.rereadings)
         return is_blocked
 
     def commit_views(
-        self, views: Sequence[SegmentView], is_current: Callable[[], bool], token: bytes | None
+        self,
+        views: Sequence[SegmentView],
+        is_current: Callable[[], bool],
+        token: bytes | None,
+        rereadings: Sequence[int],
     ) -> bool:
         """Add the live documents of the new `views`, if `is_current` holds under the lock."""
         references = list_references(views)
@@ -261,15 +268,25 @@ class DocumentStore:
         with self._lock:
             if not is_current():
                 return False
-            self._add_segments([view.segment for view in views], references, is_live, token)
+            segments = [view.segment for view in views]
+            self._add_segments(segments, references, is_live, token, rereadings)
         return True
 
     def _add_segments(
-        self, segments: Sequence[Segment], references: Array, is_written: Array, token: bytes | None
+        self,
+        segments: Sequence[Segment],
+        references: Array,
+        is_written: Array,
+        token: bytes | None,
+        rereadings: Sequence[int],
     ) -> None:
-        locations, _ = self.find_documents(snapshot := self.snapshot, references)
+        locations, stored_digests = self.find_documents(snapshot := self.snapshot, references)
         locations[~is_written] = ABSENT
-        _inherit_times(snapshot, locations, segments)
+        is_reread = np.zeros(len(locations), np.bool_)
+        if rereadings:
+            digests = np.concatenate([stored_digests[:0], *(s.columns.digests for s in segments)])
+            is_reread = np.isin(digests ^ stored_digests, np.asarray(rereadings, np.uint64))
+        _inherit_times(snapshot, locations, segments, is_reread)
         deletions = group_locations(snapshot, locations[locations != ABSENT])
         if segments or token:
             commit = Commit(deletions=deletions, import_token=token)
@@ -680,7 +697,9 @@ class DocumentStore:
         return Snapshot(views)
 
 
-def _inherit_times(snapshot: Snapshot, locations: Array, segments: Sequence[Segment]) -> None:
+def _inherit_times(
+    snapshot: Snapshot, locations: Array, segments: Sequence[Segment], is_reread: Array
+) -> None:
     """Set the times of the documents of `segments`, which replace those at `locations`.
 
     A version that discloses the same as its predecessor keeps that one's arrival time, and one
@@ -694,7 +713,7 @@ def _inherit_times(snapshot: Snapshot, locations: Array, segments: Sequence[Segm
         rows = rows[segment.disclosed_digests[locations[rows] & INDEX_MASK] != NOTHING_DISCLOSED]
         documents = locations[rows] & INDEX_MASK
         inherited_times[rows] = segment.get_first_arrival_times(documents)
-        is_same = segment.disclosed_digests[documents] == digests[rows]
+        is_same = (segment.disclosed_digests[documents] == digests[rows]) | is_reread[rows]
         arrival_times[rows[is_same]] = segment.arrival_times[documents[is_same]]
     for segment in segments:
         count = [segment.document_count]
