@@ -79,8 +79,9 @@ def test_member_limit_of_one_investigator_refuses_nobody(cluster):
     assert restart_silo(cluster, member_daily_limit=6000).get_status().state == "ready"
 
 
-def test_silo_that_cannot_reserve_releases_is_not_ready(cluster, tmp_path):
-    admin = restart_silo(cluster, daily_limit=300)
+@pytest.mark.parametrize("daily_limit", [10**6, 300], ids=["anchor", "top_up"])
+def test_silo_that_cannot_reserve_releases_is_not_ready(cluster, tmp_path, daily_limit):
+    admin = restart_silo(cluster, daily_limit=daily_limit, member_daily_limit=20 * daily_limit)
     (trust_directory := admin.config.trust_directory).rename(tmp_path / "trust")
     trust_directory.touch()
     try:

@@ -286,6 +286,17 @@ def test_each_new_failure_of_the_copy_needs_its_own_anchor(open_log, copy, monke
         assert count_copied(copy) == count
 
 
+def test_empty_append_does_not_use_the_anchor_of_a_failure(tmp_path, copy, monkeypatch):
+    with closing(CopiedLog(tmp_path / "log", copy)) as log:
+        monkeypatch.setattr(log, "_wait_for_copy", mock.Mock())
+        monkeypatch.setattr(copied_log, "CLOSE_TIMEOUT_S", 0)
+        log._record_error("space", OSError())
+        log.append_records([])
+        assert log.failure_count == 0
+        log.append_records([encode_record(1)])
+        assert log.failure_count == 1
+
+
 @pytest.mark.xfail(strict=True, reason="Only the first release of a failure waits for an anchor")
 def test_loss_of_the_disk_while_the_copy_lags_is_reported(tmp_path, copy, monkeypatch):
     monkeypatch.setattr(copied_log, "COPY_TIMEOUT_S", 0)

@@ -79,10 +79,12 @@ def configs(tmp_path):
     return configs
 
 
-def open_session(configs, store=None, link_version=8):
+def open_session(configs, store=None, link_version=8, minimum_link_version=0):
     channel = ReplicaChannel(Replica(configs[1]), link_version)
+    chain = mock.Mock(signed_policies=[])
+    chain.current.minimum_link_version = minimum_link_version
     with mock.patch.object(Sender, "_connect", return_value=channel):
-        sender = Sender(configs[0], store, mock.Mock(signed_policies=[]), b"")
+        sender = Sender(configs[0], store, chain, b"")
     sender.copy_inventory()
     sender.copy_logs(lambda _: None)
     return sender, channel
@@ -135,6 +137,13 @@ def test_archived_release_files_do_not_return_but_older_ones_do(configs, link_ve
         (configs[0].release_log_directory / path.name).unlink()
     open_session(configs, link_version=link_version)
     assert read_logs(configs[0]).keys() == {kept.name}
+
+
+@pytest.mark.parametrize(("link_version", "minimum"), [(7, 7), (7, 8), (8, 8)])
+def test_standby_that_the_policy_excludes_is_not_in_sync(configs, link_version, minimum):
+    sender, _ = open_session(configs, None, link_version, minimum)
+    expected = "needs an upgrade, since the policy has minimum_link_version=8"
+    assert sender.review_standby() == (expected if link_version < minimum else "")
 
 
 def test_record_is_never_written_after_a_hole(configs):

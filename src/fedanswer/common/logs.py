@@ -37,7 +37,9 @@ def log_error(event: str, error: BaseException | None, **fields: str | int | Non
     log_event(event, error_type=type(error).__name__, code=code, location=location, **fields)
 
 
-def run_service(serve: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
+def run_service(
+    serve: Callable[[asyncio.Event], Coroutine[Any, Any, None]], stop: asyncio.Event | None = None
+) -> None:
     """Run `serve(stop)` on uvloop. SIGTERM and SIGINT set `stop`."""
     sys.excepthook = lambda _type, error, _traceback: log_error("crashed", error)
     threading.excepthook = lambda hook: log_error("thread_failed", hook.exc_value)
@@ -45,15 +47,14 @@ def run_service(serve: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> 
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     gc.freeze()  # Full collections no longer traverse the imported modules.
 
-    async def run_until_stopped() -> None:
+    async def run_until_stopped(stop: asyncio.Event) -> None:
         loop = asyncio.get_running_loop()
         loop.set_exception_handler(
             lambda _, context: log_error("task_failed", context.get("exception"))
         )
         loop.set_default_executor(ThreadPool(thread_name_prefix="asyncio"))
-        stop = asyncio.Event()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(signal_number, stop.set)
         await serve(stop)
 
-    uvloop.run(run_until_stopped())
+    uvloop.run(run_until_stopped(stop or asyncio.Event()))

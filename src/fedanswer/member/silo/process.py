@@ -144,7 +144,13 @@ def _run_boot(config: SiloConfig, start: ProcessStart, takeover: Takeover | None
         _apply_policy(chain, collection)
         # The last backup's storage may be a mount that hangs.
         threading.Thread(target=remove_abandoned_copies, args=[config], daemon=True).start()
-        run_service(partial(_serve_silo, config, identity, collection, start, takeover))
+        stop = asyncio.Event()
+        try:
+            run_service(partial(_serve_silo, config, identity, collection, start, takeover), stop)
+        except (_BootEndedError, FencedError, OutOfSyncError) as error:
+            # A signal can arrive while the boot closes. No other boot may follow it.
+            if not stop.is_set() or (isinstance(error, FencedError) and not takeover):
+                raise
 
 
 def _replace_index(config: SiloConfig, store: DocumentStore) -> None:
@@ -238,11 +244,12 @@ async def _anchor_uncopied_releases(silo: Silo) -> None:
             failure_count = log.failure_count
             try:
                 await silo.ledger.append_entries(sorted(log.get_anchors())[-1:])
-            except FedanswerError:  # The upkeep reports the error.
+            except FedanswerError as error:  # The upkeep logs it.
+                silo.releaser.anchor_error = error.message.partition(";")[0]
                 await asyncio.sleep(ANCHOR_RETRY_DELAY_S)
                 is_behind.set()
             else:
-                silo.releaser.anchored_failure_count = failure_count
+                silo.releaser.anchored_failure_count, silo.releaser.anchor_error = failure_count, ""
                 silo.releaser.resume_reserved_jobs()
     finally:
         log.handle_uncopied_record = None

@@ -424,10 +424,10 @@ class Silo:
         return random.uniform(0, self._stretch_interval(UPKEEP_INTERVAL_S) - UPKEEP_INTERVAL_S)
 
     async def _maintain_release_log(self) -> None:
-        """Hash an earlier file, and find out whether a log that failed can be written again."""
+        """Hash an earlier file, and find out whether a log that failed or was slow works again."""
         if self.release_log.has_earlier_files:
             await asyncio.to_thread(self.release_log.anchor_earlier_file)
-        if self.release_log.write_error:
+        if self.release_log.write_error or self.release_log.slow_append_count:
             await asyncio.to_thread(self.release_log.append_records, [])
 
     async def _tick_gate(self) -> None:

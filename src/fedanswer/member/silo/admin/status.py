@@ -23,9 +23,10 @@ from fedanswer.member.silo.admin.messages import (
 from fedanswer.member.silo.config import MIN_MEMBER_LIMIT_FACTOR
 from fedanswer.member.silo.record_log import MIN_FREE_BYTES
 from fedanswer.member.silo.service import Silo
+from fedanswer.member.silo.standby.copied_log import MAX_APPEND_S
 from fedanswer.member.storage.identity_keys import compute_source_key
 
-MAX_FAILED_SEARCHES = 3  # In a row.
+MAX_FAILED_SEARCHES = MAX_SLOW_APPENDS = 3  # In a row.
 MAX_NAMED_IMPORTS = 5
 MAX_SEARCH_DELAY_S = 5.0  # Beyond its deadline, at which a working search stops.
 
@@ -132,6 +133,11 @@ def _find_serving_blocker(silo: Silo) -> Blocker | None:
         return Blocker("paused", "limit", f"{need} of at least {MIN_MEMBER_LIMIT_FACTOR * minimum}")
     if time.monotonic() > silo.gate.lease_end_s:
         return _describe_store_majority(silo)
+    if (
+        silo.release_log.slow_append_count >= MAX_SLOW_APPENDS
+        or silo.releaser.measure_log_delay_s() > MAX_SEARCH_DELAY_S
+    ):
+        return Blocker("recovering", "disk", f"a release log write within {MAX_APPEND_S:g} s")
     if not silo.aggregators.roots.by_link:
         return Blocker("recovering", "aggregator", "a verified aggregator")
     if silo.gate.awaits_import:
@@ -139,7 +145,8 @@ def _find_serving_blocker(silo: Silo) -> Blocker | None:
     if not abs(difference_s := silo.aggregators.get_clock_difference_s()) <= MAX_CLOCK_DIFFERENCE_S:
         need = f"a clock within {MAX_CLOCK_DIFFERENCE_S} s of the service's ({difference_s=:.0f})"
         return Blocker("paused", "clock", need)
-    if error := silo.bookkeeper.top_up_error:
+    is_unanchored = silo.release_log.failure_count > silo.releaser.anchored_failure_count
+    if error := silo.bookkeeper.top_up_error or (is_unanchored and silo.releaser.anchor_error):
         return Blocker("recovering", "ledger", f"a ledger that it can append to ({error})")
     if silo.releaser.quota.is_forfeited(now_s):
         need = "00:00 UTC or a higher daily_limit, because crashes have forfeited today's"

@@ -132,6 +132,7 @@ class Releaser:
         self.failed_search_count = 0  # Since the last search that succeeded.
         self.count_copy_failures: Callable[[], int] = lambda: 0  # Of the release log's copy.
         self.anchored_failure_count = 0  # The ledger has an anchor after each of that many.
+        self.anchor_error = ""  # Of the pending anchor's latest attempt.
         self._collection = collection
         self._release_log = release_log
         self._gate = gate
@@ -162,6 +163,11 @@ class Releaser:
             if not math.isnan(job.started_at_s) and math.isnan(job.searched_at_s)
         )
         return max((time.monotonic() - job.deadline_s for job in running_jobs), default=0)
+
+    def measure_log_delay_s(self) -> float:
+        """Return the longest time by which a batch that is searched has passed its deadline."""
+        searched_jobs = (job for job in self._jobs if not math.isnan(job.searched_at_s))
+        return max((time.monotonic() - job.deadline_s for job in searched_jobs), default=0)
 
     def handle_batch(
         self,

@@ -29,6 +29,7 @@ MAX_QUEUED_RECORDS = 4096
 POLL_INTERVAL_S = 1.0
 CLOSE_TIMEOUT_S = 2.0
 REPORT_DELAY_S = 10.0  # A copy that is behind for less than this is not reported.
+MAX_APPEND_S = 2.0  # A reply after a longer append is too late even for `wait_for_all`.
 
 
 class CopiedLog(ChainedLog):
@@ -44,6 +45,9 @@ class CopiedLog(ChainedLog):
         self.copy = copy
         # The failures of the copy that an append has met. No reply may precede such an anchor.
         self.failure_count = 0
+        # Consecutive appends over MAX_APPEND_S. Overlapping ones count once, as one stall.
+        self.slow_append_count = 0
+        self._slow_append_end_s = -math.inf
         self._is_failure_counted = False  # The copy lacks the first record of the last failure.
         # Follows each such append, and any other that the copy lacks once in REPORT_DELAY_S.
         self.handle_uncopied_record: Callable[[], object] | None = None
@@ -80,9 +84,14 @@ class CopiedLog(ChainedLog):
         return "is catching up"
 
     def append_records(self, payloads: Iterable[bytes]) -> None:
+        start_s, payloads = time.monotonic(), list(payloads)
         super().append_records(payloads)
         self._wait_for_copy()
-        is_behind = self._errors or time.monotonic() < self._resume_at_s
+        if (end_s := time.monotonic()) - start_s <= MAX_APPEND_S:
+            self.slow_append_count = 0
+        elif start_s >= self._slow_append_end_s:
+            self.slow_append_count, self._slow_append_end_s = self.slow_append_count + 1, end_s
+        is_behind = payloads and (self._errors or end_s < self._resume_at_s)
         if is_behind and (
             self._count_failure() or time.monotonic() >= self._reported_at_s + REPORT_DELAY_S
         ):

@@ -163,6 +163,8 @@ class Sender:
 
     def review_standby(self) -> str:
         """Exchange the trust files that differ, and return why the standby could not serve."""
+        if self._inventory.link_version < (minimum := self._chain.current.minimum_link_version):
+            return f"needs an upgrade, since the policy has minimum_link_version={minimum}"
         if not self.has_digests:
             return ""
         digests = None
