@@ -1,4 +1,5 @@
 import json
+import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -14,6 +15,13 @@ def pytest_sessionfinish(session):
     if session.config.option.fail_on_skip and reporter and reporter.stats.get("skipped"):
         reporter.write_line("\nA test was skipped, and --fail-on-skip is set.", red=True)
         session.exitstatus = session.exitstatus or pytest.ExitCode.TESTS_FAILED
+
+
+@pytest.fixture
+def same_utc_day():
+    """Wait past midnight if it is near, for tests of one day's counts in real processes."""
+    if (remaining_s := -time.time() % 86_400) < 120:
+        time.sleep(remaining_s + 1)
 
 
 @pytest.fixture(scope="session")

@@ -49,7 +49,9 @@ def count_citations(client, index, investigator="alice"):
     return sum(citation.silo == MEMBER for citation in answer.citations)
 
 
-def test_takeovers_and_moves_back_exceed_no_limit_and_cite_nothing_retracted(cluster, silo):
+def test_takeovers_and_moves_back_exceed_no_limit_and_cite_nothing_retracted(
+    cluster, silo, same_utc_day
+):
     assert get_roles(cluster) == [("silo", "ready"), ("standby", "ready")]
     active, passive, citation_count = PRIMARY, STANDBY, 0
     with Client.from_profile(cluster.get_profile_path("alder")) as client:

@@ -175,6 +175,7 @@ def test_vote_without_the_stores_reaches_both_machines(unsigned_pair, network, p
         network.cut_links.clear()
 
 
+@pytest.mark.usefixtures("same_utc_day")
 def test_usage_is_equal_after_a_switch_over_to_a_fenced_machine(pair):
     standby = 1 - (active := pair.wait_for_sync())
     wait_until(lambda: MEMBER in ask_question(pair.cluster).contributed)
@@ -187,6 +188,7 @@ def test_usage_is_equal_after_a_switch_over_to_a_fenced_machine(pair):
 
 
 @pytest.mark.parametrize("seed", range(3))
+@pytest.mark.usefixtures("same_utc_day")
 def test_takeover_after_damage_to_the_standby_changes_nothing(pair, load, seed):
     generator, standby = random.Random(seed), 1 - pair.wait_for_sync()
     is_stopped, fault = seed == 1, ("switch_over", "kill")[seed % 2]
@@ -203,6 +205,7 @@ def test_takeover_after_damage_to_the_standby_changes_nothing(pair, load, seed):
 
 
 @pytest.mark.parametrize("seed", [0, 1, 4, 5])
+@pytest.mark.usefixtures("same_utc_day")
 def test_takeover_after_random_faults_and_votes_changes_nothing(pair, load, proposal_files, seed):
     generator, standby = random.Random(seed), 1 - (active := pair.wait_for_sync())
     index = (active, standby)[seed % 2]

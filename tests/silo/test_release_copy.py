@@ -286,6 +286,16 @@ def test_each_new_failure_of_the_copy_needs_its_own_anchor(open_log, copy, monke
         assert count_copied(copy) == count
 
 
+def test_failure_counts_although_a_step_of_the_reconciler_clears_its_error(
+    tmp_path, copy, monkeypatch
+):
+    monkeypatch.setattr(PartWriter, "copy_records", mock.Mock(side_effect=OSError))
+    with closing(CopiedLog(tmp_path / "log", copy)) as log:
+        log._wait_for_copy = lambda: (log._send_queue(), log._errors.pop("send"))
+        log.append_records([encode_record(1)])
+        assert log.failure_count == 1
+
+
 def test_empty_append_does_not_use_the_anchor_of_a_failure(tmp_path, copy, monkeypatch):
     with closing(CopiedLog(tmp_path / "log", copy)) as log:
         monkeypatch.setattr(log, "_wait_for_copy", mock.Mock())

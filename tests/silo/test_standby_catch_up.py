@@ -6,7 +6,7 @@ import random
 import shutil
 import stat
 import tempfile
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from unittest import mock
@@ -19,6 +19,7 @@ from fedanswer.common.config import write_file
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.document import Document
 from fedanswer.common.protocol.encoding import decode_message, encode_message
+from fedanswer.common.protocol.proposals import Approval
 from fedanswer.common.replication.streams import RecordKey
 from fedanswer.member.silo.admin import issued_credentials
 from fedanswer.member.silo.config import Disclosures
@@ -28,7 +29,7 @@ from fedanswer.member.silo.ledger.entries import LedgerState
 from fedanswer.member.silo.ledger.tickets import create_owner_ticket
 from fedanswer.member.silo.locks import ServingLock
 from fedanswer.member.silo.record_log import RecordLog, list_log_files, locate_records
-from fedanswer.member.silo.standby import client, file_stamps, messages
+from fedanswer.member.silo.standby import approvals, client, file_stamps, messages
 from fedanswer.member.silo.standby import sender as sender_module
 from fedanswer.member.silo.standby.pair import Pair
 from fedanswer.member.silo.standby.replica import Replica
@@ -421,6 +422,21 @@ def test_switch_over_waits_for_an_index_that_takes_hours(configs, monkeypatch):
     monkeypatch.setattr(client, "_call_process", call_process)
     assert client.switch_over(config, report_wait=report_wait) == "target"
     report_wait.assert_called_once()
+
+
+@pytest.mark.parametrize("role", ["active", "passive"])
+def test_pair_of_link_version_7_signs_on_its_active_machine(configs, monkeypatch, role):
+    def call_process(_, __, request, *___):
+        if not isinstance(request, messages.GetPairStatus):
+            raise FedanswerError("unavailable", "The request is unknown")
+        return messages.PairStatus(role, "")
+
+    monkeypatch.setattr(client, "_call_process", call_process)
+    config = replace(configs[0], replication_address="own", peer_address="peer", service_id="0")
+    request = messages.StoreApproval(3, Approval("birch", bytes(64), None), False)
+    with nullcontext() if role == "active" else expect_error("unavailable"):
+        approvals.record_approval(config, request)
+    assert (config.trust_directory / request.file_name).exists() == (role == "active")
 
 
 def test_former_active_process_discards_the_counts_that_its_peer_lacks(configs):

@@ -5,7 +5,11 @@ from fedanswer.common.directories import lock_directory
 from fedanswer.common.errors import FedanswerError
 from fedanswer.common.protocol.proposals import Approval
 from fedanswer.member.silo.config import SiloConfig
-from fedanswer.member.silo.standby.client import flush_active_process, send_approval
+from fedanswer.member.silo.standby.client import (
+    flush_active_process,
+    is_active_without_flush,
+    send_approval,
+)
 from fedanswer.member.silo.standby.messages import StoreApproval
 
 
@@ -41,10 +45,13 @@ def record_approval(config: SiloConfig, request: StoreApproval) -> None:
 
     def require_active_process() -> None:
         address = config.replication_address or ""
-        if not (flush_active_process(config, address) or request.is_superseding):
+        is_active = is_active_without_flush(config, address) or flush_active_process(
+            config, address
+        )
+        if not (is_active or request.is_superseding):
             raise FedanswerError(
                 "unavailable",
-                f"No silo responds at peer_address={config.peer_address}, and none is confirmed as "
+                f"No upgraded silo responds at peer_address={config.peer_address}, and none is "
                 "active here. Sign where the silo is active, or pass --supersede if no other "
                 f"proposal for version={request.version} is signed on that machine",
             )

@@ -62,6 +62,14 @@ def flush_active_process(config: SiloConfig, address: str) -> bool:
     return False
 
 
+def is_active_without_flush(config: SiloConfig, address: str) -> bool:
+    """Return whether the process is active and of link version 7, which copies no trust files."""
+    status = fetch_pair_status(config, address)
+    return bool(
+        status and status.role == "active" and status.link_version < messages.DIGEST_LINK_VERSION
+    )
+
+
 def send_approval(config: SiloConfig, request: messages.StoreApproval) -> bool | None:
     """Return the peer's result, or None if it does not respond or is of link version 7."""
     address = config.peer_address or ""

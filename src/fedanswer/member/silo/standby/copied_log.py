@@ -48,6 +48,7 @@ class CopiedLog(ChainedLog):
         # Consecutive appends over MAX_APPEND_S. Overlapping ones count once, as one stall.
         self.slow_append_count = 0
         self._slow_append_end_s = -math.inf
+        self._failed_send_count = 0  # The reconciler can clear an error before its append sees it.
         self._is_failure_counted = False  # The copy lacks the first record of the last failure.
         # Follows each such append, and any other that the copy lacks once in REPORT_DELAY_S.
         self.handle_uncopied_record: Callable[[], object] | None = None
@@ -85,25 +86,27 @@ class CopiedLog(ChainedLog):
 
     def append_records(self, payloads: Iterable[bytes]) -> None:
         start_s, payloads = time.monotonic(), list(payloads)
+        failed_send_count = self._failed_send_count
         super().append_records(payloads)
         self._wait_for_copy()
         if (end_s := time.monotonic()) - start_s <= MAX_APPEND_S:
             self.slow_append_count = 0
         elif start_s >= self._slow_append_end_s:
             self.slow_append_count, self._slow_append_end_s = self.slow_append_count + 1, end_s
-        is_behind = payloads and (self._errors or end_s < self._resume_at_s)
+        has_failed = self._failed_send_count > failed_send_count or self._is_sending_suspended
+        is_behind = payloads and (has_failed or self._errors or end_s < self._resume_at_s)
         if is_behind and (
-            self._count_failure() or time.monotonic() >= self._reported_at_s + REPORT_DELAY_S
+            self._count_failure(has_failed) or end_s >= self._reported_at_s + REPORT_DELAY_S
         ):
-            self._reported_at_s = time.monotonic()
+            self._reported_at_s = end_s
             if handle_record := self.handle_uncopied_record:
                 handle_record()
 
-    def _count_failure(self) -> bool:
+    def _count_failure(self, has_failed: bool) -> bool:
         """A slow required file system is no failure: the stores are probably busy too."""
         with self._state_lock:
             is_stalled = not self._is_inline and time.monotonic() < self._resume_at_s
-            if self._is_failure_counted or not (self._is_sending_suspended or is_stalled):
+            if self._is_failure_counted or not (has_failed or is_stalled):
                 return False
             self.failure_count += 1
             self._is_failure_counted = True
@@ -190,6 +193,7 @@ class CopiedLog(ChainedLog):
 
     def _send_records(self, name: str, records: list[LocatedRecord]) -> None:
         if self._is_sending_suspended:
+            self._failed_send_count += 1
             return self._reconciler.mark_uncopied(name)
         try:
             if self._needs_new_part or (self._writer and self._writer.log_name != name):
@@ -200,6 +204,7 @@ class CopiedLog(ChainedLog):
             self._review_last_part(name, self._writer.file_name)
         except Exception as error:
             self._needs_new_part = True
+            self._failed_send_count += 1
             self._record_error("send", error)  # First, because the reconciler's step clears it.
             self._reconciler.mark_uncopied(name)
         return None
