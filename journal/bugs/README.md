@@ -27,6 +27,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [announced-code-reply-not-masked](announced-code-reply-not-masked.md) | A code was quoted after "I sent you a code. Can you read it back?" |
 | [answer-format-changed-after-release](answer-format-changed-after-release.md) | Answers that 0.5.0 saved lost their reasons |
 | [append-disables-checks-of-later-imports](append-disables-checks-of-later-imports.md) | One `--mode append` disabled the checks of later imports without a source |
+| [append-rejects-unchanged-file](append-rejects-unchanged-file.md) | After an upgrade, `--mode append` rejected unchanged files |
 | [appended-mailbox-duplicates-split-message](appended-mailbox-duplicates-split-message.md) | A split message was stored twice after its mailbox grew |
 | [archive-refill-reported-healthy](archive-refill-reported-healthy.md) | An emptied archive was reported as working |
 | [archived-file-reverts-later-corrections](archived-file-reverts-later-corrections.md) | An archived file reverted its successor's restriction |
@@ -180,6 +181,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [eponymous-condition-is-quoted](eponymous-condition-is-quoted.md) | A condition that is named after a person was quoted |
 | [equals-line-decodes-key-values](equals-line-decodes-key-values.md) | An underline of equals signs corrupted every `key=value` |
 | [excepted-member-becomes-subject](excepted-member-becomes-subject.md) | A bank that the question excepted was a subject or an exclusion |
+| [excluded-standby-is-in-sync](excluded-standby-is-in-sync.md) | A standby that the policy's minimum link version excluded was in sync |
 | [exemption-reveals-card-digits-or-code](exemption-reveals-card-digits-or-code.md) | Two exemptions revealed a card's digits or code |
 | [exemption-shows-security-code-or-ssn](exemption-shows-security-code-or-ssn.md) | Two exemptions showed a security code or an SSN |
 | [expired-policy-cannot-be-renewed](expired-policy-cannot-be-renewed.md) | An expired policy could not be renewed after a restart |
@@ -387,6 +389,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [negated-label-restricts-whole-file](negated-label-restricts-whole-file.md) | `Restricted`, `No` in a title restricted every record |
 | [negated-or-prefixed-field-restricts-record](negated-or-prefixed-field-restricts-record.md) | A fix restricted `not_restricted` and `device_restricted` |
 | [new-columns-count-as-edits](new-columns-count-as-edits.md) | Unchanged rows of 0.5.0 counted as edited, and did not restore a lost disk |
+| [new-command-cannot-sign-for-old-pair](new-command-cannot-sign-for-old-pair.md) | The new release could not sign on either machine of a pair that ran 0.5.0 |
 | [new-export-after-upgrade-loses-correction](new-export-after-upgrade-loses-correction.md) | A new export was taken for an earlier release's file |
 | [new-keys-undo-renewal](new-keys-undo-renewal.md) | New keys undid a renewal |
 | [new-label-forms-misread-neighbors](new-label-forms-misread-neighbors.md) | New label forms misread similar text |
@@ -508,6 +511,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [quoted-password-confirmed](quoted-password-confirmed.md) | A stated password in quotation marks could be confirmed |
 | [raised-latency-collapses-burst-window](raised-latency-collapses-burst-window.md) | A rise of the link's latency slowed a burst to one call per round trip |
 | [readmitted-member-loses-revocations](readmitted-member-loses-revocations.md) | A revoked profile worked again when its member was added back |
+| [reconciler-hides-failed-copy](reconciler-hides-failed-copy.md) | A reply could skip the anchor of a failed copy |
 | [record-misdated](record-misdated.md) | Records were misdated |
 | [record-or-part-lost-with-exit-code-0](record-or-part-lost-with-exit-code-0.md) | Records and parts were lost with exit code 0 |
 | [record-parts-dropped](record-parts-dropped.md) | Parts of records were dropped |
@@ -705,6 +709,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [since-with-two-dates-closes-range](since-with-two-dates-closes-range.md) | `since` with two dates closed the range |
 | [slow-coordinator-never-empties-backlog](slow-coordinator-never-empties-backlog.md) | A slow coordinator never emptied its backlog of connections |
 | [slow-link-refuses-burst](slow-link-refuses-burst.md) | A burst behind a slow link was refused |
+| [slow-release-log-stays-ready](slow-release-log-stays-ready.md) | A silo whose release log was too slow for any answer stayed ready |
 | [slow-searches-drop-bulk-backlog](slow-searches-drop-bulk-backlog.md) | A bulk backlog was refused when its searches reached their deadline |
 | [slower-clock-hides-release-file](slower-clock-hides-release-file.md) | A successor's slower clock hid its release file |
 | [small-command-and-api-errors](small-command-and-api-errors.md) | Small errors of the commands and the API |
@@ -747,6 +752,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [step-9-reverts-corrections-of-0-2-0](step-9-reverts-corrections-of-0-2-0.md) | A repeated file reverted the corrections of 0.2.0 |
 | [step-9-reverts-type-and-shortened-title](step-9-reverts-type-and-shortened-title.md) | A repeated file reverted a corrected type or title |
 | [stock-footer-cancels-attachments-legend](stock-footer-cancels-attachments-legend.md) | A stock footer cancelled the legend before it |
+| [stop-signal-lost-during-handover](stop-signal-lost-during-handover.md) | A silo ignored a SIGTERM that arrived while its boot ended |
 | [store-outage-reported-as-quorum](store-outage-reported-as-quorum.md) | An outage of the stores was reported as `quorum_not_met` |
 | [store-partition-reported-as-overload](store-partition-reported-as-overload.md) | Silos without stores were reported as an overload |
 | [stored-watch-stops-after-typed-part-check](stored-watch-stops-after-typed-part-check.md) | A stored watch failed for all its subjects |
@@ -826,6 +832,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [upgrade-from-0-2-0-restores-lifted-restriction](upgrade-from-0-2-0-restores-lifted-restriction.md) | An upgrade from 0.2.0 restored a lifted restriction |
 | [upgrade-hides-arrival-from-checked-watch](upgrade-hides-arrival-from-checked-watch.md) | An upgrade reset the arrival times |
 | [upgrade-ignores-file-of-unchanged-import](upgrade-ignores-file-of-unchanged-import.md) | The upgrade ignored an import that had changed nothing |
+| [upgrade-import-edits-watched-rows](upgrade-import-edits-watched-rows.md) | The import after an upgrade made watches report unedited rows |
 | [upgrade-keeps-message-with-marked-attachment](upgrade-keeps-message-with-marked-attachment.md) | A message whose attachment is now marked stayed quoted |
 | [upgrade-lists-path-that-leaks](upgrade-lists-path-that-leaks.md) | The upgrade listed paths whose import leaked |
 | [upgrade-misses-marking-of-file-with-options](upgrade-misses-marking-of-file-with-options.md) | The upgrade missed the marking of a file that needs options |
@@ -835,6 +842,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [upgrade-reimport-reverts-late-correction](upgrade-reimport-reverts-late-correction.md) | Repeating a listed file reverted a correction made after the review |
 | [upgrade-reimport-undoes-retraction](upgrade-reimport-undoes-retraction.md) | Importing files again after the upgrade from 0.2.0 undid retractions |
 | [upgrade-restores-lifted-restriction](upgrade-restores-lifted-restriction.md) | An upgrade restored a restricted version that a later file had replaced |
+| [upgrade-step-deletes-default-source](upgrade-step-deletes-default-source.md) | An upgrade step deleted the other files of the default source |
 | [upgrade-treats-unreadable-file-as-gone](upgrade-treats-unreadable-file-as-gone.md) | The upgrade took an unreadable file for a deleted one |
 | [upgraded-silo-waits-for-unrepeatable-import](upgraded-silo-waits-for-unrepeatable-import.md) | An upgraded silo waited for an import that no reader could repeat |
 | [upper-case-name-unmasks-health-condition](upper-case-name-unmasks-health-condition.md) | A health condition after a name in upper case is not masked |
