@@ -77,3 +77,14 @@ A model that had written none of them compared each with its predecessor.
 | The grader excuses variant spellings | Looser: it trusted the answer's own mark. The member must now also hold a planted name within one edit, so the truth decides again. Of 468 planted names within three edits of an asked one, the product asserted the 4 at one edit and no other. |
 | The grader checks no excerpt of a possible match or a typology | Restored by `2479d750`, before 0.5.0; an earlier review had read only [the journal](workload.md). `test_load_generator_accepts_other_words_only_if_they_are_cues` rejects an irrelevant excerpt of both. |
 | Eight cases of `tests/answering` became anchors of the training | They now detect regressions only, and are no evidence of accuracy. Unchanged. |
+
+## The check of the two restored tests
+
+A model that had written neither change compared them with their earlier forms.
+
+| Test | Finding |
+|---|---|
+| The reclaim test of `test_paging.py` | Stricter than 0.5.0's, which also counted pages reclaimed between searches. It repeats a round that reclaimed nothing, but compares the results of every round. It fails when `madvise` reclaims nothing. |
+| The grader's namesakes | Stricter than 0.5.0's, which excused any member that the answer marked. Of 1,217 name questions at 2,700 members, 1,144 now excuse no other member, as before `553fd34f`. The other 73 excuse only holders of a planted name within one edit, and only if the answer marks them. |
+
+`test_revocation_exchange.py` passed with any large `MIN_CONFIRMING_MEMBERS`, since its positive test sets it to 0. A new test fails with 31, 33 and 1,000,000.

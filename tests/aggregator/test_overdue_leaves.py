@@ -7,6 +7,7 @@ import pytest
 from fedanswer.common.protocol.fanout import FanoutKind
 from fedanswer.enclave.aggregator import routes
 from fedanswer.enclave.aggregator.overdue_leaves import OVERDUE_S
+from fedanswer.enclave.aggregator.roster import MAX_SMALL_ROSTER
 from tests.aggregator.harness import Harness, create_query, list_outcomes
 from tests.aggregator.test_leaves import list_leaves
 from tests.aggregator.test_starvation import advance_clock, run_reviews
@@ -22,8 +23,8 @@ async def harness(advance_clock):
     return Harness(SILO_COUNT, ["code"] * routes.MANY_LEAVES)
 
 
-def list_silos(node):
-    return [silo for silo in SILOS if node.silo_links[silo].list_batches()]
+def list_silos(node, silos=SILOS):
+    return [silo for silo in silos if node.silo_links[silo].list_batches()]
 
 
 @pytest.mark.parametrize("step", [1, 2])
@@ -33,6 +34,20 @@ async def test_second_answer_has_the_silos_of_a_leaf_that_does_not_deliver(
     batch, leaf = harness.send_batch(timeout_s=2.5), harness.nodes[1]
     stuck = list_silos(leaf)[::step]
     harness.send_replies(batch, *SILOS.difference(stuck))
+    run_reviews(harness, advance_clock, OVERDUE_S + 0.1)
+    leaf.is_paused = True
+    harness.send_replies(batch, *stuck)
+    assert set(list_outcomes(batch)) == {"CONTRIBUTED"}
+
+
+@pytest.mark.parametrize("leaf_count", [2, 3, 9, routes.MANY_LEAVES])
+async def test_smallest_large_roster_replaces_an_overdue_leaf(advance_clock, leaf_count):
+    silos = set(range(MAX_SMALL_ROSTER + 1))
+    harness = Harness(len(silos), ["code"] * leaf_count)
+    batch = harness.send_batch(timeout_s=2.5)
+    leaf = max(harness.nodes[1:], key=lambda node: len(list_silos(node, silos)))
+    stuck = list_silos(leaf, silos)
+    harness.send_replies(batch, *silos.difference(stuck))
     run_reviews(harness, advance_clock, OVERDUE_S + 0.1)
     leaf.is_paused = True
     harness.send_replies(batch, *stuck)

@@ -44,9 +44,9 @@ def sign_revocation(member, investigator, time_s=1.0, consortium=CONSORTIUM):
 
 
 class Silo:
-    def __init__(self, name, revocations=()):
+    def __init__(self, name, revocations=(), consortium=CONSORTIUM):
         self.name, self.inbox = name, []
-        identity = CONSORTIUM.create_member_identity(name)
+        identity = consortium.create_member_identity(name)
         self.links = AggregatorLinks(identity, Mock(), Roots(), Mock(), Mock(), Mock())
         self.links.boot, self.revocations = Boot(1, b"k"), self.links.revocations
         self.links.add_revocations(revocations)
@@ -55,9 +55,9 @@ class Silo:
 class Network:
     """Delivers each link's frames in order, and the links' in a random order."""
 
-    def __init__(self, seed, node_count=1):
-        self.random, self.ends = Random(seed), []
-        self.nodes = [Node(CONSORTIUM.copy_chain(), index, "code") for index in range(node_count)]
+    def __init__(self, seed, node_count=1, consortium=CONSORTIUM):
+        self.random, self.ends, self.consortium = Random(seed), [], consortium
+        self.nodes = [Node(consortium.copy_chain(), index, "code") for index in range(node_count)]
 
     def connect(self, handler, peer, node, version=8):
         ends = (
@@ -241,15 +241,16 @@ async def test_invalid_signatures_are_charged_for_their_verifications(monkeypatc
 ISSUED = [sign_revocation(name, n) for name in NAMES for n in range(130)]
 
 
-def create_silo(name, revocations):
-    silo = Silo(name)
-    silo.revocations.add(revocations, CONSORTIUM.chain, is_verified=True)
+def create_silo(name, revocations, consortium):
+    silo = Silo(name, consortium=consortium)
+    silo.revocations.add(revocations, consortium.chain, is_verified=True)
     return silo
 
 
 def connect_silos(network, names, revocations):
     """Deliver the hellos, and no page."""
-    ends = [network.connect_silo(create_silo(n, revocations), network.nodes[0]) for n in names]
+    silos = [create_silo(name, revocations, network.consortium) for name in names]
+    ends = [network.connect_silo(silo, network.nodes[0]) for silo in silos]
     for accepted, _ in ends:
         while accepted.node.inbox:
             end, kind, payload = accepted.node.inbox.pop(0)
@@ -268,6 +269,23 @@ async def test_start_reads_few_pages_at_once_and_verifies_none_that_a_majority_h
     network.deliver_all()
     assert node.revocations.signed_revocations == set(ISSUED)
     assert (node.revocations.verification_count, len(node.sessions.connected)) == (0, len(NAMES))
+
+
+@pytest.mark.parametrize(
+    ("member_count", "holder_count", "is_verified"),
+    [(40, 31, True), (40, 32, False), (70, 35, True), (70, 36, False)],
+)
+async def test_verification_is_omitted_from_32_holders_who_are_a_majority(
+    member_count, holder_count, is_verified
+):
+    consortium = MemoryConsortium(member_count)
+    names, network = consortium.chain.current.member_names, Network(0, consortium=consortium)
+    issued = [sign_revocation(names[0], index, consortium=consortium) for index in range(130)]
+    connect_silos(network, names[:holder_count], issued)
+    network.deliver_all()
+    revocations = network.nodes[0].revocations
+    assert revocations.signed_revocations == set(issued)
+    assert revocations.verification_count == (len(issued) if is_verified else 0)
 
 
 @pytest.mark.parametrize(
