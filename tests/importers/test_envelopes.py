@@ -75,6 +75,20 @@ def test_declaration_disables_the_op_of_a_payment(read_changes, declared):
     assert read_changes("a.csv", content, [f"is_deleted={declared}"])[0].text == TEXT
 
 
+@pytest.mark.parametrize("name", ["ts", "event_time"])
+def test_op_of_a_payment_may_precede_its_time(read_changes, name):
+    content = f"id,text,op,{name},deleted\n1,{TEXT},D,{LOG_TIME},N\n"
+    assert summarize(read_changes("a.csv", content, ["is_deleted="])) == [(Document, "1")]
+    assert summarize(read_changes("a.csv", content, ["is_deleted=deleted"])) == [(Deletion, "1")]
+    [notice] = read_changes.notices
+    assert notice.cause.startswith("columns ['op'] delete records")
+
+
+def test_declared_flag_deletes_without_a_notice(read_changes):
+    rows = read_changes("a.csv", f"id,text,Voided\n1,{TEXT},Y\n", ["is_deleted=voided"])
+    assert (summarize(rows), read_changes.notices) == ([(Deletion, "1")], [])
+
+
 @pytest.mark.parametrize("feed", FEEDS)
 @pytest.mark.parametrize("name", ["incident_date", "Date Logged", "event_time", "recorded_at", "x"])
 def test_event_has_the_date_of_its_exported_row(read_changes, feed, name):

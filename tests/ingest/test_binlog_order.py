@@ -63,3 +63,10 @@ def test_row_keeps_its_order_with_an_export(machine, import_file, column):
     machine.replace_disk()
     assert import_export("Reverted.", first) == {"1": "Reverted."}
     assert not machine.list_missing_sources()
+
+
+@pytest.mark.xfail(strict=True, reason="The event resembles one that precedes a wait for a lock")
+def test_event_follows_a_reset_of_the_log_within_an_hour(import_file):
+    first = create_event("mysql", "u", 900, version=1)
+    second = create_event("mysql", "u", 4, delay_s=1000, version=2, restricted=True)
+    assert import_file("a.jsonl", format_lines(first, second), **OPTIONS) == {}

@@ -63,3 +63,30 @@ def test_text_key_that_resembles_base64_is_another_record(machine, import_file):
     content = "id,text\n740661,Third.\n740662,Fourth.\n"
     assert import_file("a.csv", content, **FEED) == {"C001": "First.", "740661": "Third."}
     assert import_file("a.csv", content, confirms_new_rows=True, **FEED)["740662"] == "Fourth."
+
+
+@pytest.mark.parametrize("options", [FEED, SNAPSHOT])
+@pytest.mark.parametrize(("name", "key"), [("C001", "740661"), ("Bw==", "7")])
+def test_stored_number_may_be_the_key_of_another_table(machine, import_file, name, key, options):
+    def import_row(text, version, **flags):
+        return import_file("a.csv", f"id,text,version\n{key},{text},{version}\n", **options | flags)
+
+    import_file("calls.csv", f"id,text\n{name},Call.\n", source="calls", mode="upsert")
+    import_row("Wire.", 1)
+    machine.retract_documents([name])
+    assert import_row("Wire.", 2) == {key: "Wire."}
+    machine.replace_disk()
+    assert import_row("Wire.", 2) == {key: "Wire."}
+    assert import_row("Edited.", 3) == {}
+    assert import_row("Edited.", 3, confirms_new_rows=True) == {key: "Edited."}
+    machine.replace_disk()
+    assert import_row("Edited.", 3) == {key: "Edited."}
+    assert import_row("Edited again.", 4) == {key: "Edited again."}
+    assert not machine.list_missing_sources()
+
+
+@pytest.mark.xfail(strict=True, reason="Base64 has no scale, so both keys have one encoded ID")
+def test_keys_that_differ_in_scale_are_distinct_records(import_file):
+    import_file("a.jsonl", format_lines({"id": encode_decimal(15), "text": "First."}), **FEED)
+    texts = import_file("a.csv", "id,text\n1.5,First.\n15,Second.\n", **FEED)
+    assert sorted(texts.values()) == ["First.", "Second."]

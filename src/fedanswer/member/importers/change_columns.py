@@ -252,7 +252,9 @@ def find_change_columns(header: Sequence[object], column_map: ColumnMap) -> Chan
     flags = [index for index, name in enumerate(names) if _DELETION_NAME.fullmatch(name)]
     unclear = [index for index in operations if _UNCLEAR_OPERATION.fullmatch(str(header[index]))]
     log_times = _find_log_times(header, names, operations, unclear)
-    has_log = bool(log_times) or any(kind == _POSITION for _, _, kind in candidates)
+    has_log = _LOG_TIME_NAME in names or any(kind == _POSITION for _, _, kind in candidates)
+    # A payment's `op` may precede its `ts`, so an empty declaration disables such a sole operation.
+    has_log |= bool(log_times) and (declared.get("is_deleted") != "" or len(operations) > 1)
     envelope = [index for index in operations + flags if _is_envelope(header, index, has_log)]
     row_operations = []
     if "is_deleted" in declared:

@@ -219,12 +219,17 @@ def _add_provenance(
     return change
 
 
+def _list_undeclared_deletion_columns(source: Source, columns: RowLayout) -> list[str]:
+    changes, declared = columns.changes, dict(source.options.column_map).get("is_deleted")
+    indexes = {*changes.deletion_flags, *changes.operations, *changes.update_flags}
+    names = [str(columns.header[index]) for index in sorted(indexes)]
+    return [n for n in names if not declared or normalize_name(n) != normalize_name(declared)]
+
+
 def _build_deletion(source: Source, columns: RowLayout, cells: Sequence[object]) -> Deletion | None:
     """Return None if another row of the table has the same content, and is not deleted."""
     changes, layout = columns.changes, columns.layout
-    if not (source.is_deleted or "is_deleted" in dict(source.options.column_map)):
-        indexes = {*changes.deletion_flags, *changes.operations, *changes.update_flags}
-        names = [str(columns.header[index]) for index in sorted(indexes)]
+    if not source.is_deleted and (names := _list_undeclared_deletion_columns(source, columns)):
         cause = f"columns {names} delete records; --column is_deleted= ignores the table's own"
         source.add_notice_once("deleted_rows", cause)
     deletion = Deletion(read_id(source, columns, cells))

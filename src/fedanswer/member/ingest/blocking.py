@@ -48,6 +48,7 @@ class BlockCheck:
 
     `find_held` returns the `BlockedRow.held` of a change and its ID. `possible_copy_ids` are the
     passed rows that `copies` lacks, as after a retraction during which the disk lacked them.
+    `has_record` says whether the silo has or awaits any version of an ID.
     """
 
     def __init__(
@@ -58,9 +59,10 @@ class BlockCheck:
         stored_ids: Sequence[str],
         find_held: Callable[[Document, str], Document | None],
         copies: PossibleCopies,
+        has_record: Callable[[str], bool] = lambda document_id: False,
     ) -> None:
         self.possible_copy_ids: set[str] = set()
-        self._copies = copies
+        self._copies, self._has_record = copies, has_record
         self._store, self._rules, self._documents = store, rules, changes
         self._stored_ids, self._find_held = stored_ids, find_held
 
@@ -75,10 +77,7 @@ class BlockCheck:
             self._store, [changes[index] for index in self._whole_indexes]
         )
         for index, name in self._find_encoded_ids():
-            if "=" in name or name == changes[index].padded_id:
-                has_alias[index] = True
-            elif self._copies.get_state(self._stored_ids[index]) is None:  # It may be a text key.
-                self.possible_copy_ids.add(self._stored_ids[index])
+            has_alias[index] |= self._check_encoded_id(index, name)
         is_match = is_retracted | has_own_id | has_alias | is_same
         is_match[self._find_similar_indexes()] = True
         self.possible_copy_ids.update(self._list_keyed_copies() if self._copies.has_states else ())
@@ -118,6 +117,23 @@ class BlockCheck:
         pairs = [(index, name) for index, item in rows for name in list_encoded_ids(item.id)]
         retracted = set(self._store.find_retracted([name for _, name in pairs]))
         return [pair for pair in pairs if pair[1] in retracted]
+
+    def _check_encoded_id(self, index: int, name: str) -> bool:
+        """Return whether the retracted `name` blocks a row. Note a possible copy otherwise.
+
+        Base64 without padding may be a text key, and a stored number may be another table's key.
+        """
+        change, stored_id = self._documents[index], self._stored_ids[index]
+        if name == change.padded_id:
+            return True
+        if self._copies.get_state(stored_id) is not None:
+            return False
+        if "=" in name and not self._has_record(stored_id):
+            return True
+        held = self._find_held(change, stored_id)
+        if not held or _adds_content(change, held):
+            self.possible_copy_ids.add(stored_id)
+        return False
 
     def _list_keyed_copies(self) -> Iterator[str]:
         """Yield each new key that has the content of a withheld row without one."""

@@ -150,7 +150,9 @@ class _Planner:
             ids[index] = resolver.resolve_id(change)
         self._stored = resolver.stored
         stored_ids = [ids[index] for index in indexes]
-        check = BlockCheck(store, self._rules, changes, stored_ids, self._find_held, copies)
+        check = BlockCheck(
+            store, self._rules, changes, stored_ids, self._find_held, copies, self._has_record
+        )
         blocked = {indexes[row]: item for row, item in check.find_blocked().items()}
         self._retracted_ids = set(store.find_retracted([ids[index] for index in blocked]))
         for index in indexes:
@@ -170,6 +172,11 @@ class _Planner:
 
         plan = self._finish_plan(is_changed, resolver, blocked, find_blocked_ids)
         return plan._replace(possible_copy_ids=check.possible_copy_ids.copy())
+
+    def _has_record(self, stored_id: str) -> bool:
+        if (record := self._stored.get(stored_id)) and not record.tombstone:
+            return True
+        return bool(self._recovery and self._recovery.is_id_missing(stored_id))
 
     def _find_held(self, change: Document, stored_id: str) -> Document | None:
         """Return the stored or else the confirmed version of `stored_id`, if it has this text."""
