@@ -143,3 +143,11 @@ def test_program_keeps_the_doubtful_columns_disabled():
     options = ImportOptions(column_map=(("is_deleted", ""), ("is_restricted", "")))
     [row] = parse_records([record | {"is_deleted": False, "is_restricted": False}], options)
     assert (row.text, row.is_restricted) == (TEXT, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The columns resemble an envelope")
+@pytest.mark.parametrize("operation", ["D", "C"])
+def test_payment_keeps_its_op_and_the_time_after_it(read_changes, operation):
+    content = f"id,text,op,event_time,deleted\n1,{TEXT},{operation},2024-02-01,N\n"
+    [row] = read_changes("a.csv", content, ["is_deleted=deleted"])
+    assert getattr(row, "inferred_date", None) == DATE

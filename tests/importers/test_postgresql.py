@@ -314,3 +314,11 @@ def test_application_role_needs_no_privilege_for_the_new_trigger(table):
         SET ROLE app; INSERT INTO notes VALUES (7, 'Added under a policy.')
     """)
     table.check_feed()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.CalledProcessError, reason="The row's copy decodes each string"
+)
+def test_trigger_accepts_json_with_an_escaped_nul(table):
+    table.run_sql(f"ALTER TABLE notes ADD comments json; {FEED_SETUP}")
+    table.run_sql("""UPDATE notes SET comments = '{"a": "\\u0000"}'""")

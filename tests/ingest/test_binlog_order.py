@@ -70,3 +70,11 @@ def test_event_follows_a_reset_of_the_log_within_an_hour(import_file):
     first = create_event("mysql", "u", 900, version=1)
     second = create_event("mysql", "u", 4, delay_s=1000, version=2, restricted=True)
     assert import_file("a.jsonl", format_lines(first, second), **OPTIONS) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only times order two servers' logs")
+def test_event_follows_a_failover_to_a_server_with_an_earlier_clock(import_file):
+    first = create_event("mysql", "u", 900, version=1)
+    second = create_event("mysql", "u", 4, delay_s=890, version=2, restricted=True)
+    second["source"]["server_id"] = 8
+    assert import_file("a.jsonl", format_lines(first, second), **OPTIONS) == {}
