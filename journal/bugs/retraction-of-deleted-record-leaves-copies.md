@@ -10,7 +10,7 @@
 One of 0.5.0 is compared with each record without a key, and that of a row without a key with every record.
 Its keyed hashes cannot give a copy key, and a comparison during the upgrade would miss the copies that arrive later.
 
-**Cost:** That comparison takes 20 to 28 µs for each record of 450 bytes, and other retractions wait for it. By extrapolation, above 2M such records the command times out after 60 s, while the silo completes it.
+**Cost:** That comparison takes 20 to 28 µs for each record of 450 bytes. By extrapolation, above 2M such records the command times out after 60 s, while the silo completes it.
 `export-log` also covers a deleted row with the same number and words but other field values. See also [the other costs](retraction-misses-copy-with-other-columns.md).
 
 **Test:** `tests/ingest/test_copy_forms.py`, and `copy_forms.py` in the model test. By hand, 56 pairs that 0.5.0 itself had stored and deleted were right after the upgrade.

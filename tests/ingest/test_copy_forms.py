@@ -1,14 +1,19 @@
 """A retraction reaches the same copies in any order of imports and deletions."""
 
+import asyncio
+import threading
 from itertools import count, product
-from unittest.mock import patch
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
+from fedanswer.member.silo.ledger.retraction_groups import RetractionGroups
 from fedanswer.member.storage import record_copies
 from tests.ingest.copy_forms import FORMS, PHONE, is_copy, remove_copy_keys, write_form
 
 TEXT = "Account 71100050 received a wire."
+TIMEOUT_S = 60
 
 
 def import_form(machine, directory, name, number):
@@ -77,6 +82,35 @@ def test_retraction_of_a_key_reads_no_other_key_with_its_text(machine, import_fi
         machine.retract_documents(["7"])
     assert {item.id for call in spy.call_args_list for item in call.args[2]} == {"007"}
     assert len(machine.read_texts()) == 19
+
+
+async def test_other_retractions_commit_during_a_scan(machine, import_file):
+    table = f"id,Notes\n7,{TEXT}\n8,The branch opened.\n"
+    await asyncio.to_thread(import_file, "a.csv", table, source="cases")
+    await asyncio.to_thread(import_file, "b.txt", TEXT, source="files")
+    await asyncio.to_thread(machine.delete_documents, ["7"])
+    remove_copy_keys(machine, "7")
+    has_started, may_continue = threading.Event(), threading.Event()
+    scan_copies = record_copies._scan_copies
+
+    def pause_scan(store, snapshot, records):
+        if any(item.tombstone for item in records):
+            has_started.set()
+            may_continue.wait()
+        return scan_copies(store, snapshot, records)
+
+    ledger = SimpleNamespace(append_entries=AsyncMock())
+    groups = RetractionGroups(ledger, machine.collection, pytest.fail)
+    with patch.object(record_copies, "_scan_copies", pause_scan):
+        scan = asyncio.create_task(groups.retract_documents(["7"]))
+        try:
+            assert await asyncio.to_thread(has_started.wait, TIMEOUT_S)
+            assert await asyncio.wait_for(groups.retract_documents(["8"]), TIMEOUT_S) == []
+            assert list(machine.read_texts()) == ["b.txt"]
+        finally:
+            may_continue.set()
+        assert await scan == []
+    assert machine.read_texts() == {}
 
 
 RECURRING_ID_GAP = pytest.mark.xfail(strict=True, reason="Its copy key is that of its Message-ID")

@@ -36,6 +36,7 @@ from fedanswer.member.storage.outdated import (
     count_outdated_sources,
     restrict_outdated_documents,
 )
+from fedanswer.member.storage.record_copies import select_unindexed_tombstones
 from fedanswer.member.storage.retraction_items import find_records, list_items
 from fedanswer.member.storage.scrubbing import Scrubber
 from fedanswer.member.storage.store import DocumentStore, report_storage_errors
@@ -59,6 +60,10 @@ class Expansion(NamedTuple):
     snapshots: list[Snapshot]
     alias_ids: set[str]
     possible_copy_ids: set[str]
+
+
+class ScanRequiredError(Exception):
+    """Only a scan of all documents can find the copies of a record."""
 
 
 class Collection:
@@ -221,10 +226,15 @@ class Collection:
         return self.store.retractions.find_prefixes(keys)
 
     @report_storage_errors()
-    def expand_retraction(self, document_ids: Sequence[str]) -> Expansion:
-        """Return what else a retraction of `document_ids` must block."""
+    def expand_retraction(self, document_ids: Sequence[str], may_scan: bool = True) -> Expansion:
+        """Return what else a retraction of `document_ids` must block.
+
+        Raise ScanRequiredError if that needs a scan, unless `may_scan`.
+        """
         snapshot = self.store.snapshot
         records = find_records(self.store, snapshot, document_ids)
+        if not may_scan and select_unindexed_tombstones(records):
+            raise ScanRequiredError
         alias_ids = {name for item in records for name in item.alias_ids}
         items, possible_copy_ids = list_items(self.store, snapshot, records)
         return Expansion(items, [snapshot], alias_ids, possible_copy_ids)

@@ -14,6 +14,7 @@ from fedanswer.member.compat.retraction_keys import (
     WORDS_BYTES,
     ReferenceFunction,
     compute_text_key,
+    decode_items,
     encode_item,
     find_compatible,
     list_id_keys,
@@ -76,6 +77,12 @@ def find_records(store: DocumentStore, snapshot: Snapshot, ids: Iterable[str]) -
 def is_numbered_row(document: Document) -> bool:
     """Releases before 0.5.0 stored no fields, so their rows with one text may be distinct."""
     return document.identity == "legacy" and bool(ROW_ID.fullmatch(document.id))
+
+
+def select_unindexed_tombstones(records: Iterable[Document]) -> list[Document]:
+    """Return the tombstones of release 0.5.0, which have content keys but no copy keys."""
+    tombstones = (item for item in records if item.tombstone and not _list_copy_keys(item))
+    return [item for item in tombstones if decode_items([item.text])[1]]
 
 
 def group_copies(
@@ -191,8 +198,7 @@ def _scan_copies(
     store: DocumentStore, snapshot: Snapshot, records: Sequence[Document]
 ) -> Iterator[Document]:
     """A tombstone of release 0.5.0 has no copy keys, so every possible copy is compared with it."""
-    tombstones = [d for d in records if d.tombstone and not _list_copy_keys(d)]
-    get_reference = store.get_reference
+    tombstones, get_reference = select_unindexed_tombstones(records), store.get_reference
     prefixes = {
         key[:WORDS_BYTES] for d in tombstones for key in list_content_keys(d, get_reference)
     }

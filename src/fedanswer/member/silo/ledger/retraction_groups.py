@@ -19,7 +19,7 @@ from fedanswer.member.silo.ledger.durable import (
     DurableLedger,
 )
 from fedanswer.member.silo.ledger.entries import Retraction
-from fedanswer.member.storage.collection import Collection, Expansion
+from fedanswer.member.storage.collection import Collection, Expansion, ScanRequiredError
 
 T = TypeVar("T")
 
@@ -49,6 +49,7 @@ class RetractionGroups:
         self._ledger = ledger
         self._collection = collection
         self._commit_lock = asyncio.Lock()
+        self._scan_lock = asyncio.Lock()  # Concurrent scans would exhaust the thread pool.
         self._open_group: tuple[list[str], asyncio.Task[set[str]]] | None = None
         self._delayed_commits: dict[asyncio.Task[None], asyncio.Task[None]] = {}  # By append.
 
@@ -74,14 +75,19 @@ class RetractionGroups:
         async with self._commit_lock:
             return await asyncio.to_thread(function)
 
+    async def _expand_part(self, document_ids: list[str]) -> Expansion:
+        """A scan can take minutes, so it does not hold the lock that other retractions need."""
+        expand_part = partial(self._collection.expand_retraction, document_ids)
+        with suppress(ScanRequiredError):
+            return await self._run_exclusively(partial(expand_part, may_scan=False))
+        async with self._scan_lock:
+            return await asyncio.to_thread(expand_part)
+
     async def _commit_group(self, document_ids: list[str]) -> set[str]:
         async with self._commit_lock:
             if self._open_group and self._open_group[0] is document_ids:
                 self._open_group = None
-        parts = []
-        for part in _split_ids(document_ids):
-            expand_part = partial(self._collection.expand_retraction, part)
-            parts.append((part, await self._run_exclusively(expand_part)))
+        parts = [(part, await self._expand_part(part)) for part in _split_ids(document_ids)]
         if ids := {name for _, expansion in parts for name in expansion.possible_copy_ids}:
             await self._withhold_copies(ids.difference(document_ids))
         items = [item for _, expansion in parts for item in expansion.items]
