@@ -78,9 +78,24 @@ def compute_text_key(document: Document, get_reference: ReferenceFunction) -> by
     return _compute_key(f"text {normalize_words(document.text)}", document, get_reference)
 
 
-def _compute_key(words: str, document: Document, get_reference: ReferenceFunction) -> bytes:
+def _format_time_and_title(document: Document) -> tuple[str, str]:
     title = (document.title or "") + NO_PARTY * document.id_column.endswith(NO_PARTY)
-    values = _format_time(document.created_at), normalize_words(title)
+    return _format_time(document.created_at), normalize_words(title)
+
+
+def has_digest_collision(
+    first: Document, second: Document, get_reference: ReferenceFunction
+) -> bool:
+    """Return whether two documents differ in a time or title that their text keys equate."""
+    pairs = zip(_format_time_and_title(first), _format_time_and_title(second), strict=True)
+    return any(
+        a != b and _digest_field(a, get_reference) == _digest_field(b, get_reference)
+        for a, b in pairs
+    )
+
+
+def _compute_key(words: str, document: Document, get_reference: ReferenceFunction) -> bytes:
+    values = _format_time_and_title(document)
     fields = (_digest_field(value, get_reference).to_bytes(_FIELD_BYTES) for value in values)
     return get_reference(f"\0{words}")[:WORDS_BYTES] + b"".join(fields)
 

@@ -17,6 +17,7 @@ from fedanswer.member.compat.retraction_keys import (
     decode_items,
     encode_item,
     find_compatible,
+    has_digest_collision,
     list_id_keys,
     list_text_keys,
 )
@@ -126,10 +127,18 @@ def _group_by_content(
         names += ((False, key[:WORDS_BYTES]) for key in keys)
         names += ((True, key[:WORDS_BYTES]) for key in (keys[-1:] if is_keyed(record) else keys))
         group = [*{item.id: item for name in names for item in copies.get(name, ())}.values()]
-        group = [record, *(_select_copies(store, [record], group)[0] if group else ())]
+        group = _select_copies(store, [record], group)[0] if group else []
+        group = [record, *(d for d in group if not _is_false_match(record, d, get_reference))]
         group += (first_files.setdefault(key, record) for key in keys[:1] if is_file)
         groups.append(group)
     return groups, possible_ids
+
+
+def _is_false_match(record: Document, copy: Document, get_reference: ReferenceFunction) -> bool:
+    """A tombstone has only the digests of its time and title, so its collisions are undetected."""
+    if record.tombstone or copy.tombstone or copy.provenance.message_id:
+        return False
+    return has_digest_collision(record, copy, get_reference)
 
 
 def _list_matched_keys(copy: Document, get_reference: ReferenceFunction) -> list[bytes]:
