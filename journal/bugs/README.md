@@ -617,6 +617,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [retraction-of-deleted-record-leaves-copies](retraction-of-deleted-record-leaves-copies.md) | Retracting a deleted record left its stored copies searchable |
 | [retraction-of-merged-id-misses-messages](retraction-of-merged-id-misses-messages.md) | Retracting merged messages' ID left all but the first |
 | [retraction-removes-distinct-rows](retraction-removes-distinct-rows.md) | A retraction, or the first boot after an upgrade, removed other customers' rows |
+| [retraction-removes-row-with-equal-digest](retraction-removes-row-with-equal-digest.md) | A retraction removed a row with the same text and another title or time |
 | [retraction-removes-rows-with-its-stock-sentence](retraction-removes-rows-with-its-stock-sentence.md) | A retraction, and the upgrade, removed other customers' rows with the retracted record's sentence |
 | [retraction-stalls-open-pipe](retraction-stalls-open-pipe.md) | One retracted row stopped every open pipe of rows without a key |
 | [retractions-stall-snapshot](retractions-stall-snapshot.md) | A job of retractions kept a snapshot from committing, and blocked every other import |
@@ -650,6 +651,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [sar-status-sets-no-type](sar-status-sets-no-type.md) | `SAR File Date` and `SAR Status` set no type |
 | [saved-ranges-only-grow](saved-ranges-only-grow.md) | Every failed save added a range that all silos kept for ever |
 | [scam-subpoena-hides-holder](scam-subpoena-hides-holder.md) | A scammer's subpoena hid a holder |
+| [scan-for-copies-stalls-retractions](scan-for-copies-stalls-retractions.md) | Retracting a record that 0.5.0 deleted stalled every other retraction |
 | [scattered-passage-displaces-full-match](scattered-passage-displaces-full-match.md) | Scattered words displaced a full match (replaced) |
 | [scattered-words-hide-exact-phrase](scattered-words-hide-exact-phrase.md) | Passages with scattered words hid the exact phrase |
 | [scheme-noun-displaces-pattern-words](scheme-noun-displaces-pattern-words.md) | The noun `kiting` displaced a narrative's pattern words |
