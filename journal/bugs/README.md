@@ -104,6 +104,7 @@ One entry per bug: who found it, how it showed, its cause, its fix and its test.
 | [console-cannot-reach-excerpt](console-cannot-reach-excerpt.md) | The console could not reach some excerpts |
 | [console-loses-or-keeps-wrong-input](console-loses-or-keeps-wrong-input.md) | The console cleared a selection silently, and kept a list's case |
 | [console-misstates-gaps](console-misstates-gaps.md) | The console misstated the gaps of later pages and of cases |
+| [console-test-resumes-silo-late](console-test-resumes-silo-late.md) | Console tests resumed a paused silo too late under load |
 | [console-wrong-statements](console-wrong-statements.md) | The console sent other than it showed, and said untrue things |
 | [contact-changed-with-password-is-not-searched](contact-changed-with-password-is-not-searched.md) | A contact that was changed with a password was not searched |
 | [coordinator-response-crashes-silo](coordinator-response-crashes-silo.md) | One malformed response of a coordinator ended a silo |

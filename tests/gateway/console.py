@@ -4,7 +4,7 @@ from axe_playwright_python.sync_playwright import Axe
 from playwright.sync_api import expect
 
 from tests.gateway.provider import register_user
-from tests.gateway.support import ACCOUNT, NARRATIVE
+from tests.gateway.support import ACCOUNT, NARRATIVE, pause_nodes
 
 BROWSER_PROGRAMS = {
     "chromium": ("chromium", "google-chrome"),
@@ -98,3 +98,13 @@ def check_narrow_layout(page):
     page.set_viewport_size({"width": 320, "height": 640})
     assert page.evaluate("document.documentElement.scrollWidth") <= 320
     page.set_viewport_size(size)
+
+
+def ask_during_pause(page, cluster, silo):
+    """`silo` must resume within the reply deadline, so it does not wait for the page's scripts."""
+    with (
+        page.expect_request("**/wait-for-missed"),
+        pause_nodes(cluster, silo),
+        page.expect_response(lambda r: r.request.method == "POST" and r.url.endswith("/answers")),
+    ):
+        click_button(page, "Ask all members")

@@ -15,6 +15,7 @@ from fedanswer.common.protocol.query import PartKind
 from tests.gateway.console import (
     ONE_MATCH,
     TWO_MATCHES,
+    ask_during_pause,
     ask_question,
     check_accessibility,
     check_narrow_layout,
@@ -384,8 +385,7 @@ def test_late_reply_completes_the_answer_without_a_second_charge(page, cluster, 
     held_routes = []
     page.route("**/wait-for-missed", lambda route: held_routes.append(route))
     page.get_by_label("Question").fill(f"account {ACCOUNT}")
-    with pause_nodes(cluster, "bank-b"), page.expect_request("**/wait-for-missed"):
-        click_button(page, "Ask all members")
+    ask_during_pause(page, cluster, "bank-b")
     expect_heading(page, ONE_MATCH)
     expect(page.get_by_label("Summary")).to_contain_text("Waiting for late replies")
     held_routes[0].continue_()

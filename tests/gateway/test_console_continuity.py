@@ -6,13 +6,14 @@ from playwright.sync_api import expect
 
 from tests.gateway.console import (
     ONE_MATCH,
+    ask_during_pause,
     ask_question,
     check_accessibility,
     click_button,
     expect_heading,
     get_history_entries,
 )
-from tests.gateway.support import ACCOUNT, NARRATIVE, PHONE, import_text, pause_nodes
+from tests.gateway.support import ACCOUNT, NARRATIVE, PHONE, import_text
 
 PHONE_VIEWPORT = {"width": 360, "height": 640}
 
@@ -25,8 +26,7 @@ def test_late_reply_keeps_the_dialog_open_lists_and_position(page, cluster):
     # The console applies the second answer only once it has that answer's details.
     page.route("**/details", lambda route: held_routes.append(route))
     page.get_by_label("Question").fill(f"account {account}")
-    with pause_nodes(cluster, "bank-b"), page.expect_request("**/wait-for-missed"):
-        click_button(page, "Ask all members")
+    ask_during_pause(page, cluster, "bank-b")
     expect_heading(page, ONE_MATCH)
     page.get_by_text("Saved answer text").click()
     card = page.locator("article[aria-label=bank-c]")

@@ -11,6 +11,7 @@ from playwright.sync_api import expect
 
 from tests.gateway.console import (
     ONE_MATCH,
+    ask_during_pause,
     ask_question,
     click_button,
     expect_heading,
@@ -182,8 +183,7 @@ def test_late_reply_changes_the_shared_answer_and_keeps_an_excerpt(
     client.get("/api/v1/person", headers=reader)
     page.route("**/wait-for-missed", lambda route: held_routes.append(route))
     page.get_by_label("Question").fill(f"account {ACCOUNT}")
-    with pause_nodes(cluster, "bank-b"), page.expect_request("**/wait-for-missed"):
-        click_button(page, "Ask all members")
+    ask_during_pause(page, cluster, "bank-b")
     first_id = page.evaluate("location.hash").removeprefix("#answer=")
     path, headers = f"/api/v1/answers/{first_id}", create_bearer_header(issuer, investigator)
     second = client.post(f"{path}/wait-for-missed", headers=headers).json()
@@ -208,8 +208,7 @@ def test_share_that_precedes_a_late_reply_stays_listed_and_can_be_ended(
     page.route("**/wait-for-missed", lambda route: held_routes.append(route))
     page.get_by_label("Question").fill(f"account {ACCOUNT}")
     page.get_by_label("Case reference").fill(case_reference)
-    with pause_nodes(cluster, "bank-b"), page.expect_request("**/wait-for-missed"):
-        click_button(page, "Ask all members")
+    ask_during_pause(page, cluster, "bank-b")
     path = "/api/v1/answers/" + page.evaluate("location.hash").removeprefix("#answer=")
     headers = create_bearer_header(issuer, investigator) | {"Prefer": "coverage"}
     second = client.post(f"{path}/wait-for-missed", headers=headers).json()
